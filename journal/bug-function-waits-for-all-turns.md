@@ -9,6 +9,9 @@ A workflow that wrote another table waited for 51 s behind 60 contended ones.
 
 **Fix.** A run waits for both for at most 2 s, or 5 s for the longest lock, and then runs without them. See [the invariant and the measurements](contended-transactions.md#the-bound-on-the-wait).
 
-**Test.** The unit tests of `turn_wait` in the engine, in simulated time: one for each of the three cases, and `random_functions_wait_for_at_most_the_longest_transaction`.
+**Test.** The unit tests of `turn_wait` in the engine, in simulated time: one for each of the three cases, and `random_functions_all_commit_and_wait_for_at_most_the_timeout_in_total`.
 
 **Cost.** Functions with a backlog of over 2 s on one row conflict and run again. The bound was later [made a total over all runs](contended-transactions.md#fast-functions-beside-slow-ones).
+
+**The queue for the lock.** Another model tester found that a function then still queued for the write lock, behind every rerun: 23 s behind 600, as in 0.4.0. A first run now gives that up within the same 2 s, and the tester's script shows 2.0 s.
+A rerun keeps its position, because with a timeout it could lose each round and fail where it commits today. The test is `first_run_on_a_contended_session_does_not_wait_for_every_transaction_that_queues_for_the_lock`.

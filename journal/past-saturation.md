@@ -88,6 +88,26 @@ In Python's run with 67% the server's core was saturated with fewer steps a seco
 
 Neither had a failure, and with both the generator's limit dropped about half of the requests.
 
+## New calls first
+
+The goodput above was a regression against 0.4.0, and so was the wait behind a backlog. The order of the first row of the design, and the rule of 75%, were replaced:
+
+- Calls up to 100 ms old go first, in order, so a small burst is not reordered.
+- Otherwise the newest waiter goes.
+- Every sixth slot goes to the oldest, so no call starves, and up to five sixths of the throughput is timely.
+
+Debug builds at five times the capacity for 6 s, with a retry timeout of 20 s and no pinned cores. The load average was 50 to 160, so the measured capacity is unreliable, and only the ratio of the first two columns can be compared. The last build did not alternate with the others.
+
+| Order | Completed, % of the capacity | Within 500 ms | p99 at half the capacity, from 3 s later |
+| --- | --- | --- | --- |
+| The oldest first | 43, 84, 57 | 6, 3, 4 | 17.2, 15.8, 18.8 s |
+| Up to 100 ms, then up to 1 s, then the oldest | 52, 111, 74 | 44, 93, 59 | 17.1, 16.7, 0.28 s |
+| **Up to 100 ms, then the newest** | 109, 58, 70 | 88, 45, 57 | 0.44, 0.18, 0.18 s |
+
+The second was committed first. Over 1% of the later calls still fell behind the backlog, probably because they had once been delayed for over 1 s.
+
+**Cost.** A backlog drains at a sixth of the throughput while new calls use the rest. So a long, mild overload fails more calls at their retry timeout than the oldest-first order did, and so can a fixed number of callers whose calls would take over 10 s in order. That was not measured.
+
 ## What did not work
 
 | Attempt | Result |
@@ -103,7 +123,7 @@ In a closed loop, which has no pacing, the whole generator took 16.5 us a step. 
 
 ## What stands in the way
 
-- **The p99 is not normal 5 s later for a client that retries.** Its backlog keeps the server saturated until the retry timeout, so new calls see a queue of 30 to 130 ms, and a tenth of them a refusal. If they need over 75% of what the process or their ledger then gets, they wait behind the backlog.
+- **The p99 is not normal 5 s later for a client that retries.** Before [new calls went first](#new-calls-first): its backlog keeps the server saturated until the retry timeout, so new calls see a queue of 30 to 130 ms, and a tenth of them a refusal. If they need over 75% of what the process or their ledger then gets, they wait behind the backlog.
   The 52 s above came at about half of the capacity, so that rule engages too rarely. A likely cause is that a window also counts retries, and calls that return from a narrower window, as arrivals.
   A minute at five times the capacity is four minutes of work, so most of it must fail.
 - **Workers have no admission.** An awaited start is one commit while its worker has room, and otherwise is accepted durably and takes several. With one Python worker the server went from 1 commit for each workflow to over 2, saturated, and held seconds of accepted work. Refusing such starts needs a signal of the worker's queue, and was not built.

@@ -75,6 +75,14 @@ def test_new_and_recent_calls_overtake_a_backlog_that_keeps_a_sixth_of_the_slots
     assert calls.end_attempts(13) == ["new"] * 5 + ["old"] + ["new"] * 2 + ["recent"] * 2 + ["old"] * 3
 
 
+def test_call_that_has_waited_for_seconds_still_precedes_an_older_backlog() -> None:
+    calls = Calls()
+    assert not any(calls.add_call("backlog", 0) for _ in range(100))
+    calls.add_call("delayed", 5)
+    calls.now = 8
+    assert calls.end_attempts(2) == ["delayed", "backlog"]
+
+
 @pytest.mark.parametrize("scope", ["shard", "session"])
 def test_calls_of_a_full_session_or_shard_occupy_no_slot_of_their_process(scope: str) -> None:
     calls = Calls(scope)

@@ -6,7 +6,6 @@
  * flight, and a queue of the others. The Rust and Python clients have the same rules.
  */
 
-import { MinHeap } from "./heap.js";
 import type { Response } from "./messages.js";
 
 /** From the widest to the narrowest. */
@@ -19,10 +18,9 @@ const LIMIT_INCREMENT = 0.1;
 const PERMIT_TIMEOUT_MS = 250;
 // A window without waiters ends this long after the last refusal.
 const IDLE_TIMEOUT_MS = 2_000;
-// The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
-// pass a backlog, and the second also a call that was refused once.
-const MAX_NEW_AGE_MS = 100;
-const MAX_RECENT_AGE_MS = 1_000;
+// The waiters up to this age go first, in order. Then the newest goes, so that a call that was delayed or refused does not
+// fall behind a whole backlog.
+const MAX_NEW_CALL_AGE_MS = 100;
 // One in this many slots goes to the oldest waiter, so that none starves.
 const OLDEST_CALL_INTERVAL = 6;
 
@@ -42,43 +40,43 @@ export function getRefusalScope(response: Response): Scope | undefined {
 interface Slot {
   window: Window;
   /** The start of its call. */
-  priority: number;
+  startedAt: number;
   /** Set while the slot waits in its window's queue. */
   notify: (() => void) | undefined;
   isInFlight: boolean;
 }
 
-function hasWaiters(waiters: MinHeap<Slot>): boolean {
-  return waiters.first !== undefined;
-}
-
-function moveWaiters(source: MinHeap<Slot>, target: MinHeap<Slot>, startedBefore: number): void {
-  while (source.first && source.first.priority < startedBefore) {
-    target.push(source.pop() as Slot);
+/** Returns the index of the first of the sorted `waiters` that started after `time`, or their count. */
+function findLaterWaiter(waiters: readonly Slot[], time: number): number {
+  let [start, end] = [0, waiters.length];
+  while (start < end) {
+    const middle = (start + end) >>> 1;
+    [start, end] = (waiters[middle] as Slot).startedAt > time ? [start, middle] : [middle + 1, end];
   }
+  return start;
 }
 
 /** It has waiters only while it is full, so a departure always follows. */
 class Window {
   limit = INITIAL_LIMIT;
   inFlightCount = 0;
-  /** The new, the recent and the old waiters. A slot that no longer waits is skipped. */
-  readonly #waiterHeaps = [new MinHeap<Slot>(), new MinHeap<Slot>(), new MinHeap<Slot>()] as const;
+  /** Sorted by `startedAt`. A slot that no longer waits is skipped. */
+  readonly #waiters: Slot[] = [];
   /** The slots granted since the last turn of the oldest waiter. */
   #grantCount = 0;
 
   constructor(public lastRefusedAt: number) {}
 
   isIdle(now: number): boolean {
-    return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && !this.#waiterHeaps.some(hasWaiters);
+    return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && this.#waiters.length === 0;
   }
 
   requestSlot(startedAt: number | undefined, notify: () => void): Slot {
-    const slot = { window: this, priority: startedAt ?? 0, notify, isInFlight: false };
+    const slot = { window: this, startedAt: startedAt ?? 0, notify, isInFlight: false };
     if (startedAt === undefined || this.inFlightCount < this.limit) {
       this.#occupySlot(slot);
     } else {
-      this.#waiterHeaps[0].push(slot);
+      this.#waiters.splice(findLaterWaiter(this.#waiters, startedAt), 0, slot);
     }
     return slot;
   }
@@ -86,19 +84,24 @@ class Window {
   releaseSlot(slot: Slot, now: number): void {
     this.inFlightCount -= Number(slot.isInFlight);
     [slot.notify, slot.isInFlight] = [undefined, false];
-    const [newWaiters, recentWaiters, oldWaiters] = this.#waiterHeaps;
-    moveWaiters(newWaiters, recentWaiters, now - MAX_NEW_AGE_MS);
-    moveWaiters(recentWaiters, oldWaiters, now - MAX_RECENT_AGE_MS);
-    this.#grantSlots();
+    this.#grantSlots(now);
   }
 
-  #grantSlots(): void {
-    while (this.inFlightCount < this.limit) {
+  #popNewWaiter(now: number): Slot {
+    const index = Math.min(findLaterWaiter(this.#waiters, now - MAX_NEW_CALL_AGE_MS), this.#waiters.length - 1);
+    return this.#waiters.splice(index, 1)[0] as Slot;
+  }
+
+  /** One splice also removes the calls that have timed out, since each moves the whole array. */
+  #popOldestWaiter(): Slot {
+    const index = this.#waiters.findIndex((slot) => slot.notify);
+    return this.#waiters.splice(0, index < 0 ? this.#waiters.length : index + 1).pop() as Slot;
+  }
+
+  #grantSlots(now: number): void {
+    while (this.#waiters.length > 0 && this.inFlightCount < this.limit) {
       const grantCount = (this.#grantCount + 1) % OLDEST_CALL_INTERVAL;
-      const slot = (grantCount ? this.#waiterHeaps.find(hasWaiters) : this.#waiterHeaps.findLast(hasWaiters))?.pop();
-      if (!slot) {
-        return;
-      }
+      const slot = grantCount ? this.#popNewWaiter(now) : this.#popOldestWaiter();
       const { notify } = slot;
       if (notify) {
         this.#grantCount = grantCount;

@@ -2,7 +2,6 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { MinHeap } from "../src/heap.js";
 import { type Permit, type Scope, type Targets, Throttle } from "../src/throttle.js";
 
 const TARGETS: Targets = { process: "url", shard: 0, session: "a" };
@@ -64,6 +63,14 @@ test("new and recent calls overtake a backlog that keeps a sixth of the slots", 
   assert.equal(calls.endAttempts(13).join(" "), "new new new new new old new new recent recent old old old");
 });
 
+test("a call that has waited for seconds still precedes an older backlog", () => {
+  const calls = new Calls();
+  calls.addCalls(100, "backlog", 0);
+  calls.addCalls(1, "delayed", 5_000);
+  calls.now = 8_000;
+  assert.deepEqual(calls.endAttempts(2), ["delayed", "backlog"]);
+});
+
 test("calls of a full session or shard occupy no slot of their process", () => {
   for (const scope of ["shard", "session"] as const) {
     const calls = new Calls(scope);
@@ -98,14 +105,4 @@ test("refused calls keep their slots and lower the limit, and the window ends af
   calls.now = 3_000;
   assert.equal(calls.addCalls(2 * LIMIT, "", calls.now), 2 * LIMIT);
   assert.equal(calls.throttle.hasWindows, false);
-});
-
-test("a heap returns its items in the order of their priorities", () => {
-  const heap = new MinHeap<{ priority: number }>();
-  const priorities = Array.from({ length: 1_000 }, (_, index) => (index * 7_919) % 331);
-  for (const priority of priorities) {
-    heap.push({ priority });
-  }
-  const expected = priorities.toSorted((left, right) => left - right);
-  assert.deepEqual([...priorities.map(() => heap.pop()?.priority), heap.pop()], [...expected, undefined]);
 });

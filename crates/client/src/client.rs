@@ -411,7 +411,6 @@ impl Client {
                 biased;
                 Some(Ok(value)) = OptionFuture::from(stalled_attempt.as_mut()) => return Ok(value),
                 result = &mut attempt => result,
-                Some(never) = OptionFuture::from(permit.as_mut().map(|permit| Box::pin(permit.release_after_timeout()))) => never,
                 Some(other) = wait_for_stall.map(|other| may_copy().then_some(other)), if may_copy() => {
                     stalled_attempt.get_or_insert(attempt.fuse());
                     (endpoint, may_have_committed) = (other, true);

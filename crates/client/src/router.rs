@@ -198,9 +198,7 @@ impl Router {
 
     /// Returns a recent sequence of the shard of `session`, which it fetches from `source` if that is due.
     pub async fn find_sequence(&self, source: &Arc<Endpoint>, session: &str) -> u64 {
-        if let Some(timeout) = self.sequences.start_fetch_if_due() {
-            self.sequences.finish_fetch(Box::pin(self.fetch_sequences(source.clone(), timeout)).await);
-        }
+        self.sequences.refresh_if_due(|timeout| self.fetch_sequences(source.clone(), timeout)).await;
         self.sequences.get_sequence(compute_slot(session))
     }
 

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use quirelog_api::cluster::SlotMap;
+use tokio::sync::Notify;
 
-/// One write fetches the sequences after this long, and every write does after twice as long.
+/// One write fetches the sequences after this long, and every write waits for that after twice as long.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The first fetch also opens a connection.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -20,29 +21,59 @@ pub(crate) const FETCH_ATTEMPT_COUNT: usize = 3;
 pub(crate) const SEQUENCES_PATH: &str = "/v1/slots?known_version=9223372036854775807";
 
 #[derive(Default)]
-pub(crate) struct ShardSequences(Mutex<State>);
+pub(crate) struct ShardSequences {
+    state: Mutex<State>,
+    fetch_finished: Notify,
+}
 
 #[derive(Default)]
 struct State {
     sequences: Vec<u64>,
     started_at: Option<Instant>,
     finished_at: Option<Instant>,
+    /// Of the fetch in progress. Its caller may have dropped it.
+    deadline: Option<Instant>,
 }
 
 impl ShardSequences {
-    /// Returns a timeout if the caller should fetch the sequences and then call `finish_fetch`.
-    pub fn start_fetch_if_due(&self) -> Option<Duration> {
-        let mut state = self.0.lock();
-        let is_older = |time: Option<Instant>, age| time.is_none_or(|time| time.elapsed() > age);
-        (is_older(state.started_at, REFRESH_INTERVAL) || is_older(state.finished_at, 2 * REFRESH_INTERVAL)).then(|| {
-            state.started_at = Some(Instant::now());
-            if state.finished_at.is_none() { FIRST_FETCH_TIMEOUT } else { FETCH_TIMEOUT }
+    /// `fetch` gets the timeout of each of its attempts.
+    pub async fn refresh_if_due<F: Future<Output = Option<SlotMap>>>(&self, fetch: impl FnOnce(Duration) -> F) {
+        if let Some(timeout) = self.start_fetch_if_due() {
+            self.finish_fetch(Box::pin(fetch(timeout)).await);
+        } else if self.get_awaited_deadline().is_some() {
+            Box::pin(self.wait_for_fetch()).await;
+        }
+    }
+
+    fn start_fetch_if_due(&self) -> Option<Duration> {
+        let mut state = self.state.lock();
+        let is_running = state.deadline.is_some_and(|deadline| deadline > Instant::now());
+        let is_due = is_older(state.started_at, REFRESH_INTERVAL) || is_older(state.finished_at, 2 * REFRESH_INTERVAL);
+        (is_due && !is_running).then(|| {
+            let timeout = if state.finished_at.is_none() { FIRST_FETCH_TIMEOUT } else { FETCH_TIMEOUT };
+            let now = Instant::now();
+            (state.started_at, state.deadline) = (Some(now), Some(now + timeout * FETCH_ATTEMPT_COUNT as u32));
+            timeout
         })
     }
 
-    pub fn finish_fetch(&self, reply: Option<SlotMap>) {
-        let mut state = self.0.lock();
-        state.finished_at = Some(Instant::now());
+    /// `None` unless the sequences are too old to use while a fetch is in progress.
+    fn get_awaited_deadline(&self) -> Option<Instant> {
+        let state = self.state.lock();
+        state.deadline.filter(|_| is_older(state.finished_at, 2 * REFRESH_INTERVAL))
+    }
+
+    async fn wait_for_fetch(&self) {
+        let finished = self.fetch_finished.notified();
+        if let Some(deadline) = self.get_awaited_deadline() {
+            _ = tokio::time::timeout(deadline.saturating_duration_since(Instant::now()), finished).await;
+        }
+    }
+
+    fn finish_fetch(&self, reply: Option<SlotMap>) {
+        let mut state = self.state.lock();
+        (state.finished_at, state.deadline) = (Some(Instant::now()), None);
+        self.fetch_finished.notify_waiters();
         if let Some(SlotMap { sequences, .. }) = reply {
             state.sequences.resize(sequences.len(), 0);
             state.sequences.iter_mut().zip(sequences).for_each(|(known, fetched)| *known = fetched.max(*known));
@@ -51,11 +82,38 @@ impl ShardSequences {
 
     /// Returns 0 before the first successful fetch.
     pub fn count_shards(&self) -> usize {
-        self.0.lock().sequences.len()
+        self.state.lock().sequences.len()
     }
 
     pub fn get_sequence(&self, slot: usize) -> u64 {
-        let sequences = &self.0.lock().sequences;
+        let sequences = &self.state.lock().sequences;
         slot.checked_rem(sequences.len()).map_or(0, |shard| sequences[shard])
+    }
+}
+
+fn is_older(time: Option<Instant>, age: Duration) -> bool {
+    time.is_none_or(|time| time.elapsed() > age)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_of_writes_shares_one_fetch_and_awaits_it() {
+        let (sequences, fetch_count) = (ShardSequences::default(), AtomicU32::new(0));
+        let fetch = async |_| {
+            fetch_count.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            Some(SlotMap { sequences: vec![7], ..SlotMap::default() })
+        };
+        let find_sequence = async |_| {
+            sequences.refresh_if_due(fetch).await;
+            sequences.get_sequence(0)
+        };
+        assert_eq!(futures::future::join_all((0..20).map(find_sequence)).await, [7; 20]);
+        assert_eq!(fetch_count.into_inner(), 1);
     }
 }

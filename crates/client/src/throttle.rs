@@ -4,12 +4,13 @@
 //! Each process, shard or session that has recently refused a request has a *window*: a limit on the attempts in flight,
 //! and a queue of the others. The Python and TypeScript clients have the same rules. See journal/past-saturation.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -19,11 +20,13 @@ const MIN_LIMIT: f64 = 16.0;
 const LIMIT_INCREMENT: f64 = 0.1;
 /// An attempt leaves its windows after this long. A long poll or a cold read would occupy them without loading the server.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(250);
+/// While calls wait, a task expires the slots this often, because nobody may poll the futures that own them.
+const EXPIRY_INTERVAL: Duration = Duration::from_millis(50);
 /// A window without waiters ends this long after the last refusal.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
-/// pass a backlog, and the second also a call that was refused once.
-const MAX_PRIORITY_AGES: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
+/// The waiters up to this age go first, in order. Then the newest goes, so that a call that was delayed or refused does not
+/// fall behind a whole backlog.
+const MAX_NEW_CALL_AGE: Duration = Duration::from_millis(100);
 /// One in this many slots goes to the oldest waiter, so that none starves.
 const OLDEST_CALL_INTERVAL: u32 = 6;
 
@@ -44,19 +47,25 @@ type QueuePosition = (Instant, u64);
 
 pub struct Throttle {
     has_windows: AtomicBool,
-    state: Mutex<State>,
+    state: Arc<Mutex<State>>,
 }
 
 struct State {
     windows: FxHashMap<(OverloadScope, u64), Window>,
     next_waiter_id: u64,
     swept_at: Instant,
+    has_expiry_task: bool,
 }
+
+/// Dropping it lets another start, also if the runtime of this one has shut down.
+struct ExpiryTask(Option<Weak<Mutex<State>>>);
 
 /// It has waiters only while it is full, so a departure always follows.
 struct Window {
     limit: f64,
-    in_flight_count: u32,
+    in_flight_ids: FxHashSet<u64>,
+    /// The time and the id of each slot that was granted within `PERMIT_TIMEOUT`.
+    grants: VecDeque<(Instant, u64)>,
     waiters: BTreeMap<QueuePosition, oneshot::Sender<()>>,
     last_refused_at: Instant,
     /// The slots granted since the last turn of the oldest waiter.
@@ -67,23 +76,19 @@ struct Window {
 pub struct Permit<'a> {
     throttle: &'a Throttle,
     targets: Targets,
-    slots: [Slot; SCOPES.len()],
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Slot {
-    Absent,
-    /// It has been granted if the position is no longer in the queue.
-    Requested(QueuePosition),
-    Held,
-    /// Freed after `PERMIT_TIMEOUT`. The reply still adjusts the limit.
-    Expired,
+    /// A slot has been granted if its position is not in the queue. After it has expired, the reply still adjusts the limit.
+    slots: [Option<QueuePosition>; SCOPES.len()],
 }
 
 impl Throttle {
     pub fn new() -> Self {
-        let state = State { windows: FxHashMap::default(), next_waiter_id: 0, swept_at: Instant::now() };
-        Self { has_windows: false.into(), state: state.into() }
+        let state = State {
+            windows: FxHashMap::default(),
+            next_waiter_id: 0,
+            swept_at: Instant::now(),
+            has_expiry_task: false,
+        };
+        Self { has_windows: false.into(), state: Arc::new(state.into()) }
     }
 
     /// Otherwise an attempt needs no permit.
@@ -93,8 +98,11 @@ impl Throttle {
 
     /// Waits for a slot in each window of `targets`. Without `started_at`, the start of the call, it takes them at once.
     pub async fn acquire_permit(&self, targets: Targets, started_at: Option<Instant>) -> Permit<'_> {
-        let mut permit = Permit { throttle: self, targets, slots: [Slot::Absent; _] };
+        let mut permit = Permit { throttle: self, targets, slots: [None; _] };
         while let Some(receiver) = permit.request_slots(started_at) {
+            if !std::mem::replace(&mut self.state.lock().has_expiry_task, true) {
+                tokio::spawn(ExpiryTask(Some(Arc::downgrade(&self.state))).expire_slots());
+            }
             _ = receiver.await;
         }
         permit
@@ -108,46 +116,62 @@ impl Throttle {
     }
 }
 
+impl ExpiryTask {
+    /// Ends once no call waits.
+    async fn expire_slots(mut self) {
+        loop {
+            sleep(EXPIRY_INTERVAL).await;
+            let Some(state) = self.0.as_ref().and_then(Weak::upgrade) else { return };
+            let (mut state, now) = (state.lock(), Instant::now());
+            state.windows.values_mut().for_each(|window| window.expire_slots(now));
+            if state.windows.values().all(|window| window.waiters.is_empty()) {
+                (state.has_expiry_task, self.0) = (false, None);
+                return;
+            }
+        }
+    }
+}
+
+impl Drop for ExpiryTask {
+    fn drop(&mut self) {
+        if let Some(state) = self.0.as_ref().and_then(Weak::upgrade) {
+            state.lock().has_expiry_task = false;
+        }
+    }
+}
+
 impl Permit<'_> {
     /// Returns the notification of a slot that it must wait for. Meanwhile it holds none in a wider window, so that a
     /// flood of one session does not delay the others.
     fn request_slots(&mut self, started_at: Option<Instant>) -> Option<oneshot::Receiver<()>> {
         let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
         if now - state.swept_at > IDLE_TIMEOUT {
-            state.windows.retain(|_, window| window.in_flight_count > 0 || !window.is_idle(now));
+            state.windows.retain(|_, window| !window.is_idle(now));
             self.throttle.has_windows.store(!state.windows.is_empty(), Ordering::Relaxed);
             state.swept_at = now;
         }
         for (index, key) in SCOPES.into_iter().zip(self.targets).enumerate() {
-            if self.slots[index] != Slot::Absent {
-                self.slots[index] = Slot::Held;
+            if self.slots[index].is_some() {
                 continue;
             }
             let Some(window) = state.windows.get_mut(&key).filter(|window| !window.is_idle(now)) else { continue };
-            let Some(started_at) = started_at.filter(|_| window.is_full()) else {
-                window.in_flight_count += 1;
-                self.slots[index] = Slot::Held;
-                continue;
-            };
-            let (position, (sender, receiver)) = ((started_at, state.next_waiter_id), oneshot::channel());
+            let position = (started_at.unwrap_or(now), state.next_waiter_id);
             state.next_waiter_id += 1;
+            self.slots[index] = Some(position);
+            // Otherwise `ExpiryTask` does that.
+            if window.waiters.is_empty() {
+                window.expire_slots(now);
+            }
+            if started_at.is_none() || !window.is_full() {
+                window.occupy_slot(position.1, now);
+                continue;
+            }
+            let (sender, receiver) = oneshot::channel();
             window.waiters.insert(position, sender);
-            self.slots[index] = Slot::Requested(position);
-            (0..index).for_each(|index| self.release_slot(state, index, Slot::Absent, now, |_| {}));
+            (0..index).for_each(|index| self.release_slot(state, index, now, 0.0));
             return Some(receiver);
         }
         None
-    }
-
-    /// Never returns.
-    pub async fn release_after_timeout<T>(&mut self) -> T {
-        sleep(PERMIT_TIMEOUT).await;
-        let now = Instant::now();
-        // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
-        self.release_slots(Slot::Expired, |window| {
-            window.limit += f64::from(now - window.last_refused_at > PERMIT_TIMEOUT);
-        });
-        std::future::pending().await
     }
 
     /// `refusal_scope` is `None` if the request was admitted. It keeps the slot of that scope, for the delay before the
@@ -156,38 +180,19 @@ impl Permit<'_> {
         let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
         for (index, key) in SCOPES.into_iter().zip(self.targets).enumerate() {
             if refusal_scope != Some(key.0) {
-                self.release_slot(state, index, Slot::Absent, now, |window| window.limit += LIMIT_INCREMENT);
-            } else if let Some(window) = state.windows.get_mut(&key).filter(|_| self.slots[index] != Slot::Absent) {
-                window.limit = (window.limit.min(window.in_flight_count.into()) - 1.0).max(MIN_LIMIT);
+                self.release_slot(state, index, now, LIMIT_INCREMENT);
+            } else if let Some(window) = state.windows.get_mut(&key).filter(|_| self.slots[index].is_some()) {
+                window.limit = (window.limit.min(window.in_flight_ids.len() as f64) - 1.0).max(MIN_LIMIT);
             }
         }
     }
 
-    fn release_slots(&mut self, new_slot: Slot, adjust_limit: impl Fn(&mut Window)) {
-        if self.slots != [Slot::Absent; _] {
-            let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
-            (0..SCOPES.len()).for_each(|index| self.release_slot(state, index, new_slot, now, &adjust_limit));
-        }
-    }
-
-    fn release_slot(
-        &mut self,
-        state: &mut State,
-        index: usize,
-        new_slot: Slot,
-        now: Instant,
-        adjust_limit: impl Fn(&mut Window),
-    ) {
-        let slot = self.slots[index];
-        if slot == Slot::Absent {
-            return;
-        }
-        self.slots[index] = new_slot;
+    fn release_slot(&mut self, state: &mut State, index: usize, now: Instant, limit_increment: f64) {
+        let Some(position) = self.slots[index].take() else { return };
         let Some(window) = state.windows.get_mut(&(SCOPES[index], self.targets[index])) else { return };
-        adjust_limit(window);
-        let is_waiting = matches!(slot, Slot::Requested(position) if window.waiters.remove(&position).is_some());
-        if !is_waiting && slot != Slot::Expired {
-            window.in_flight_count -= 1;
+        window.limit += limit_increment;
+        if !window.in_flight_ids.remove(&position.1) {
+            window.waiters.remove(&position);
         }
         window.grant_slots(now);
     }
@@ -195,7 +200,10 @@ impl Permit<'_> {
 
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
-        self.release_slots(Slot::Absent, |_| {});
+        if self.slots != [None; _] {
+            let (state, now) = (&mut *self.throttle.state.lock(), Instant::now());
+            (0..SCOPES.len()).for_each(|index| self.release_slot(state, index, now, 0.0));
+        }
     }
 }
 
@@ -203,7 +211,8 @@ impl Window {
     fn new(now: Instant) -> Self {
         Self {
             limit: INITIAL_LIMIT,
-            in_flight_count: 0,
+            in_flight_ids: FxHashSet::default(),
+            grants: VecDeque::new(),
             waiters: BTreeMap::new(),
             last_refused_at: now,
             grant_count: 0,
@@ -215,19 +224,36 @@ impl Window {
     }
 
     fn is_full(&self) -> bool {
-        f64::from(self.in_flight_count) >= self.limit
+        self.in_flight_ids.len() as f64 >= self.limit
+    }
+
+    fn occupy_slot(&mut self, id: u64, now: Instant) {
+        self.in_flight_ids.insert(id);
+        self.grants.push_back((now, id));
+    }
+
+    fn expire_slots(&mut self, now: Instant) {
+        while let Some(&(_, id)) = self.grants.front().filter(|(granted_at, _)| now - *granted_at >= PERMIT_TIMEOUT) {
+            self.grants.pop_front();
+            // Long polls get no reply that would raise the limit, so it doubles with each timeout until a refusal.
+            if self.in_flight_ids.remove(&id) && now - self.last_refused_at > PERMIT_TIMEOUT {
+                self.limit += 1.0;
+            }
+        }
+        self.grant_slots(now);
     }
 
     fn grant_slots(&mut self, now: Instant) {
         while !self.is_full() {
-            let Some(&oldest_position) = self.waiters.keys().next() else { return };
-            self.grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL;
-            let find_waiter = |&max_age| Some(*self.waiters.range((now.checked_sub(max_age)?, 0)..).next()?.0);
-            let position = match self.grant_count {
-                0 => oldest_position,
-                _ => MAX_PRIORITY_AGES.iter().find_map(find_waiter).unwrap_or(oldest_position),
+            let grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL;
+            let find_new_call = || self.waiters.range((now.checked_sub(MAX_NEW_CALL_AGE)?, 0)..).next();
+            let waiter = match grant_count {
+                0 => self.waiters.first_key_value(),
+                _ => find_new_call().or_else(|| self.waiters.last_key_value()),
             };
-            self.in_flight_count += 1;
+            let Some((&position, _)) = waiter else { return };
+            self.grant_count = grant_count;
+            self.occupy_slot(position.1, now);
             _ = self.waiters.remove(&position).map(|sender| sender.send(()));
         }
     }
@@ -246,6 +272,13 @@ mod tests {
 
     const TARGETS: Targets = [0, 0, 0];
     const LIMIT: usize = INITIAL_LIMIT as usize;
+
+    /// Its slots do not expire while calls wait.
+    fn create_throttle_without_expiry() -> Throttle {
+        let throttle = Throttle::new();
+        throttle.state.lock().has_expiry_task = true;
+        throttle
+    }
 
     /// Calls that wait in a throttle, and the permits of those that have started. Each has an id.
     struct Calls<'a> {
@@ -301,7 +334,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn new_and_recent_calls_overtake_a_backlog_that_keeps_a_sixth_of_the_slots() {
-        let throttle = Throttle::new();
+        let throttle = create_throttle_without_expiry();
         let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
         for (id, call_count, delay_ms) in [(1, 4, 2_000), (2, 2, 500), (3, 7, 50)] {
             assert!((0..call_count).all(|_| !calls.add_call(id, TARGETS, Some(Instant::now()))));
@@ -311,8 +344,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn call_that_has_waited_for_seconds_still_precedes_an_older_backlog() {
+        let throttle = create_throttle_without_expiry();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        for (id, call_count) in [(1, 100), (2, 1)] {
+            (0..call_count).for_each(|_| _ = calls.add_call(id, TARGETS, Some(Instant::now())));
+            advance(Duration::from_secs(3)).await;
+        }
+        assert_eq!([(); 2].map(|()| calls.end_attempt()), [[2], [1]]);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn most_started_calls_are_new_during_an_overload_and_all_new_calls_start_after_it() {
-        let throttle = Throttle::new();
+        let throttle = create_throttle_without_expiry();
         let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
         // Each tick of 50 ms has 6 departures. A call's id is the tick of its arrival.
         for (ticks, arrival_count, min_timely_count) in [(0..100, 30, 500), (100..110, 5, 0), (110..200, 5, 445)] {
@@ -342,9 +386,21 @@ mod tests {
         let throttle = Throttle::new();
         let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
         assert!(!calls.add_call(1, TARGETS, Some(Instant::now())));
-        _ = tokio::time::timeout(2 * PERMIT_TIMEOUT, calls.started[0].1.release_after_timeout::<()>()).await;
+        sleep(PERMIT_TIMEOUT / 2).await;
+        assert!(calls.poll_calls().is_empty());
+        sleep(PERMIT_TIMEOUT).await;
         assert_eq!(calls.poll_calls(), [1]);
-        assert!(calls.add_call(2, TARGETS, None));
+        let throttle = Throttle::new();
+        assert!(Calls::fill_window(&throttle, OverloadScope::Process).add_call(2, TARGETS, None));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_nobody_polls_do_not_block_another() {
+        let throttle = Throttle::new();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        (0..20_000).for_each(|_| _ = calls.add_call(1, TARGETS, Some(Instant::now())));
+        let acquisition = throttle.acquire_permit(TARGETS, Some(Instant::now()));
+        assert!(tokio::time::timeout(Duration::from_secs(3), acquisition).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
@@ -373,7 +429,7 @@ mod tests {
                     6..9 if !calls.started.is_empty() => {
                         let (_, mut permit) = calls.started.swap_remove(rng.random_range(0..calls.started.len()));
                         if rng.random_bool(0.02) {
-                            _ = tokio::time::timeout(2 * PERMIT_TIMEOUT, permit.release_after_timeout::<()>()).await;
+                            sleep(2 * PERMIT_TIMEOUT).await;
                         }
                         throttle.record_refusal(permit.targets, scope);
                         permit.record_reply(rng.random_bool(0.5).then_some(scope));

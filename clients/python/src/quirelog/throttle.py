@@ -5,8 +5,7 @@ Each process, shard or session that has recently refused a request has a window:
 a queue of the others. The Rust and TypeScript clients have the same rules.
 """
 
-import heapq
-import itertools
+import bisect
 import threading
 import time
 from collections.abc import Callable
@@ -25,9 +24,9 @@ LIMIT_INCREMENT = 0.1
 PERMIT_TIMEOUT_S = 0.25
 # A window without waiters ends this long after the last refusal.
 IDLE_TIMEOUT_S = 2.0
-# The waiters up to each of these ages go before all older ones, the oldest of them first. The first age lets new calls
-# pass a backlog, and the second also a call that was refused once.
-MAX_PRIORITY_AGES_S = (0.1, 1.0)
+# The waiters up to this age go first, in order. Then the newest goes, so that a call that was delayed or refused does not
+# fall behind a whole backlog.
+MAX_NEW_CALL_AGE_S = 0.1
 # One in this many slots goes to the oldest waiter, so that none starves.
 OLDEST_CALL_INTERVAL = 6
 
@@ -45,9 +44,15 @@ def get_refusal_scope(response: Response) -> str | None:
 @dataclass(slots=True)
 class Slot:
     window: "Window"
+    # The start of its call.
+    started_at: float
     # Set while the slot waits in its window's queue.
     notify: Callable[[], None] | None = None
     is_in_flight: bool = False
+
+
+def get_start_time(slot: Slot) -> float:
+    return slot.started_at
 
 
 @dataclass(slots=True)
@@ -57,14 +62,13 @@ class Window:
     last_refused_at: float
     limit: float = INITIAL_LIMIT
     in_flight_count: int = 0
-    # One for each of `MAX_PRIORITY_AGES_S` and one for the rest, ordered by the start of the call. An entry whose slot no
-    # longer waits is skipped.
-    waiter_heaps: list[list[tuple[float, int, Slot]]] = field(default_factory=lambda: [[], [], []])
+    # Sorted by `started_at`. A slot that no longer waits is skipped.
+    waiters: list[Slot] = field(default_factory=list)
     # The slots granted since the last turn of the oldest waiter.
     grant_count: int = 0
 
     def is_idle(self, now: float) -> bool:
-        return now - self.last_refused_at > IDLE_TIMEOUT_S and not any(self.waiter_heaps)
+        return now - self.last_refused_at > IDLE_TIMEOUT_S and not self.waiters
 
     def is_full(self) -> bool:
         return self.in_flight_count >= self.limit
@@ -76,17 +80,24 @@ class Window:
     def release_slot(self, slot: Slot, now: float) -> None:
         self.in_flight_count -= slot.is_in_flight
         slot.notify, slot.is_in_flight = None, False
-        heaps = self.waiter_heaps
-        for index, max_age_s in enumerate(MAX_PRIORITY_AGES_S):
-            while heaps[index] and now - heaps[index][0][0] > max_age_s:
-                heapq.heappush(heaps[index + 1], heapq.heappop(heaps[index]))
-        while not self.is_full() and any(heaps):
+        while self.waiters and not self.is_full():
             grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL
-            *_, next_slot = heapq.heappop(next(filter(None, heaps if grant_count else reversed(heaps))))
+            next_slot = self._pop_new_waiter(now) if grant_count else self._pop_oldest_waiter()
             if notify := next_slot.notify:
                 self.grant_count = grant_count
                 self.occupy_slot(next_slot)
                 notify()
+
+    def _pop_new_waiter(self, now: float) -> Slot:
+        index = bisect.bisect_left(self.waiters, now - MAX_NEW_CALL_AGE_S, key=get_start_time)
+        return self.waiters.pop(min(index, len(self.waiters) - 1))
+
+    def _pop_oldest_waiter(self) -> Slot:
+        # One deletion also removes the calls that have timed out, since each moves the whole list.
+        index = next((index for index, slot in enumerate(self.waiters) if slot.notify), len(self.waiters) - 1)
+        slot = self.waiters[index]
+        del self.waiters[: index + 1]
+        return slot
 
 
 class Throttle:
@@ -98,7 +109,6 @@ class Throttle:
         self.lock = threading.RLock()
         # While it is empty, an attempt needs no permit.
         self.windows: dict[tuple[str, object], Window] = {}
-        self.waiter_ids = itertools.count()
         self._swept_at = get_time()
 
     def create_permit(self, targets: Targets) -> "Permit":
@@ -136,11 +146,11 @@ class Permit:
                 window = self._throttle.windows.get(key)
                 if key[0] in self._slots or window is None or window.is_idle(now):
                     continue
-                slot = self._slots[key[0]] = Slot(window, notify)
+                slot = self._slots[key[0]] = Slot(window, started_at or 0.0, notify)
                 if started_at is None or not window.is_full():
                     window.occupy_slot(slot)
                     continue
-                heapq.heappush(window.waiter_heaps[0], (started_at, next(self._throttle.waiter_ids), slot))
+                bisect.insort(window.waiters, slot, key=get_start_time)
                 for scope in SCOPES[:index]:
                     if wider_slot := self._slots.pop(scope, None):
                         wider_slot.window.release_slot(wider_slot, now)

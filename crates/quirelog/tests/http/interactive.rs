@@ -715,3 +715,27 @@ async fn open_transactions_are_charged_for_temporary_files_in_memory() {
                SELECT zeroblob(100000) FROM n";
     assert_eq!(count_admitted_transactions(&cluster.api(0), sql).await, 2);
 }
+
+/// The silent transactions ahead of it hold the lock for 75 s in all.
+#[tokio::test(flavor = "multi_thread")]
+async fn first_run_on_a_contended_session_does_not_wait_for_every_transaction_that_queues_for_the_lock() {
+    let (_cluster, api) = start_cluster().await;
+    let mut transactions = [(); 4].map(|()| Transaction::new(&api, "a", Some(0)));
+    for transaction in &mut transactions {
+        transaction.execute(&[COUNT]).await;
+    }
+    api.transact("a", &[INSERT]).await.expect_ok();
+    for transaction in &mut transactions {
+        transaction.commit(&[INSERT]).await.expect_error(409, "transaction_conflict");
+    }
+    let mut begins = tokio::task::JoinSet::new();
+    for mut transaction in (0..100).map(|_| Transaction::new(&api, "a", None)) {
+        begins.spawn(async move { transaction.execute(&[COUNT]).await });
+    }
+    for _ in 0..3 {
+        begins.join_next().await;
+    }
+    let mut transaction = Transaction::new(&api, "a", Some(0));
+    timeout(Duration::from_secs(40), transaction.execute(&["SELECT 1"])).await.expect("the first run begins");
+    transaction.commit(&[]).await.expect_ok();
+}

@@ -34,11 +34,16 @@ pub(super) struct IdleLock {
 
 impl TransactionLock {
     /// Transactions wait for their turn first, so at most one is ahead of an ordinary step, however many have stalled.
-    pub async fn acquire(session: &Arc<Session>) -> Result<Self> {
-        let queued_at = Instant::now();
-        let turn_guard = session.run_until_closed(session.transaction_turn.clone().lock_owned()).await?;
+    /// Returns `None` if that turn has not come within `turn_timeout`.
+    pub async fn acquire(session: &Arc<Session>, turn_timeout: Option<Duration>) -> Result<Option<Self>> {
+        let (queued_at, turn) = (Instant::now(), session.transaction_turn.clone().lock_owned());
+        let turn_guard = match turn_timeout {
+            Some(turn_timeout) => session.run_until_closed(tokio::time::timeout(turn_timeout, turn)).await?.ok(),
+            None => Some(session.run_until_closed(turn).await?),
+        };
+        let Some(turn_guard) = turn_guard else { return Ok(None) };
         session.transaction_turn_failure.check_since(queued_at)?;
-        Self::acquire_in_turn(session, turn_guard).await
+        Self::acquire_in_turn(session, turn_guard).await.map(Some)
     }
 
     pub async fn acquire_in_turn(session: &Arc<Session>, turn_guard: OwnedMutexGuard<()>) -> Result<Self> {

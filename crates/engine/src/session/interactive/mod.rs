@@ -308,7 +308,13 @@ impl InteractiveTransaction {
         if self.get_lock_idle_timeout().is_none() || (self.is_overtaken() && !self.log.is_empty()) {
             return Ok(None);
         }
-        let mut lock = TransactionLock::acquire(&self.session).await?;
+        // A first run may have nothing to do with the contended rows. A rerun keeps its position, so that it cannot starve.
+        let is_first_run = self.options.access == TransactionAccess::Rerunnable { conflict_count: 0 };
+        let turn_timeout = is_first_run.then(|| self.function_run.get_remaining_wait());
+        let Some(mut lock) = TransactionLock::acquire(&self.session, turn_timeout).await? else {
+            self.expects_conflict = false;
+            return Ok(None);
+        };
         lock.grant = self.extended_lock_grant.take().map(ExtendedLockGrant::start_charging);
         if self.is_overtaken() && self.log.is_empty() {
             (self.view, self.suspended) = (None, None);

@@ -50,10 +50,14 @@ impl FunctionRun {
             biased;
             turn = queue.acquire_turn(idle_timeout) => Some(turn),
             () = queue.wait_for_stall() => None,
-            () = sleep(WAIT_TIMEOUT.saturating_sub(self.history.turn_wait)) => None,
+            () = sleep(self.get_remaining_wait()) => None,
         };
         self.history.turn_wait += started_at.elapsed();
         turn
+    }
+
+    pub fn get_remaining_wait(&self) -> Duration {
+        WAIT_TIMEOUT.saturating_sub(self.history.turn_wait)
     }
 
     /// Call it with each reply.
