@@ -103,10 +103,8 @@ async fn service_resumes_when_one_of_two_killed_stores_restarts() {
     assert_all_intact(&ledgers).await;
 }
 
-/// See `journal/bug-earlier-runtime-directory-marks-disks-lost.md`.
 #[tokio::test]
-#[should_panic(expected = "a current disk counts as lost")]
-async fn known_issue_witness_of_an_earlier_runtime_directory_marks_no_disk_as_lost() {
+async fn witness_of_an_earlier_runtime_directory_marks_no_disk_as_lost() {
     let mut cluster = start_cluster(1, |_| {}).await;
     let mut ledger = Ledger::create(&cluster.client, "acme", 10).await;
     let witness_path = cluster.directory().join("run/store-0/witness");

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::lineages::EarlierLineages;
 use super::record::{LogRecord, Loss};
 use crate::storage::{DiskResult, Disks, GroupId, LogWrite, WriteStamp};
 
@@ -36,9 +37,13 @@ impl LogWriter {
             tracing::info!(
                 "no witness vouches for the log: each replica waits for the other voters, a sole voter for --peers"
             );
+            let earlier_lineages = EarlierLineages::read(&*disks.log)?;
+            // A witness left by an earlier cluster says nothing about a freshly formatted directory.
+            let is_behind_witness = stored_stamp != Some(FORMATTED_STAMP)
+                && witnessed_stamp.is_some_and(|witnessed| !earlier_lineages.contains(witnessed));
+            writes.extend(stored_stamp.map(|stamp| earlier_lineages.append(stamp)));
             for (group, mut record) in read_log_records(&disks)? {
-                // A witness left by an earlier cluster says nothing about a freshly formatted directory.
-                if witnessed_stamp.is_some() && stored_stamp != Some(FORMATTED_STAMP) {
+                if is_behind_witness {
                     record.record_loss(Loss::BehindWitness);
                 }
                 writes.push(LogRecord { vote_floor: None, ..record }.to_write(group));

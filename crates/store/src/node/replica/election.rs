@@ -41,6 +41,10 @@ impl Replica {
     }
 
     pub(super) fn tick_election(&mut self, context: &mut Context) {
+        // No other voter can answer a request or count a vote that has yet to leave.
+        if self.get_leader().is_none() && self.term_write_sequence > context.persisted_sequence {
+            return self.election_backoff.record_write_tick();
+        }
         self.raft.raft.election_elapsed += 1;
         let timeout_ticks = match (self.raft.raft.state, self.get_leader()) {
             (StateRole::PreCandidate, _) => PRE_VOTE_RETRY_TICKS + self.election_timeout_ticks % PRE_VOTE_RETRY_TICKS,
@@ -48,12 +52,16 @@ impl Replica {
             (_, Some(leader)) => {
                 context.config.election_ticks + self.get_campaign_rank(context, Some(leader)) * CAMPAIGN_STAGGER_TICKS
             }
-            (_, None) => self.election_timeout_ticks,
+            (_, None) => self.get_leaderless_timeout_ticks(),
         };
         if self.raft.raft.election_elapsed as u64 >= timeout_ticks {
             self.raft.raft.leader_id = raft::INVALID_ID;
             self.campaign(context);
         }
+    }
+
+    fn get_leaderless_timeout_ticks(&self) -> u64 {
+        self.election_backoff.extend_delay(self.election_timeout_ticks)
     }
 
     fn campaign(&mut self, context: &mut Context) {
@@ -77,7 +85,8 @@ impl Replica {
     /// Two candidates of one term have split the vote, and with the third voter down neither can win.
     pub(super) fn handle_rival_candidate(&mut self, context: &Context, term: u64) {
         if self.raft.raft.state == StateRole::Candidate && self.raft.raft.term == term {
-            self.set_campaign_delay((1 + self.get_campaign_rank(context, None)) * CAMPAIGN_STAGGER_TICKS);
+            let stagger_ticks = self.election_backoff.extend_delay(CAMPAIGN_STAGGER_TICKS);
+            self.set_campaign_delay((1 + self.get_campaign_rank(context, None)) * stagger_ticks);
         }
     }
 
@@ -89,7 +98,7 @@ impl Replica {
     }
 
     fn set_campaign_delay(&mut self, delay_ticks: u64) {
-        self.raft.raft.election_elapsed = self.election_timeout_ticks.saturating_sub(delay_ticks) as usize;
+        self.raft.raft.election_elapsed = self.get_leaderless_timeout_ticks().saturating_sub(delay_ticks) as usize;
     }
 
     /// If `peer` is in fact alive, the other voters still hear it and refuse the pre-vote.

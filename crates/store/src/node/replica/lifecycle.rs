@@ -159,6 +159,7 @@ impl Replica {
             last_contact_ticks: Default::default(),
             last_message_ticks: Default::default(),
             election_timeout_ticks: context.config.election_ticks,
+            election_backoff: Default::default(),
             leaderless_ticks: 0,
             presence: PeerHeartbeatState::new(context),
             flush: FlushState::new(context, applied.index),

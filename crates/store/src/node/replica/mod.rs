@@ -54,6 +54,7 @@ use self::transfer::TransferHistory;
 use super::commit_buffer::CommitBuffer;
 use super::context::Context;
 use super::deferred_votes::DeferredVotes;
+use super::election_backoff::ElectionBackoff;
 use super::held_appends::HeldAppends;
 use super::job::{Completion, Job, JobKind, Outcome};
 use super::log::GroupLog;
@@ -96,6 +97,7 @@ pub struct Replica {
     /// The tick of the last admitted [`MemberMessage`] from each node.
     last_message_ticks: BTreeMap<NodeId, u64>,
     election_timeout_ticks: u64,
+    election_backoff: ElectionBackoff,
     leaderless_ticks: u64,
     presence: PeerHeartbeatState,
     flush: FlushState,
@@ -288,6 +290,9 @@ impl Replica {
         self.tick_download(context);
         if self.is_installing() {
             return;
+        }
+        if self.get_leader().is_some() {
+            self.election_backoff = ElectionBackoff::default();
         }
         if self.is_leader() {
             self.raft.tick();

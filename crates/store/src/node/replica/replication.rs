@@ -125,6 +125,9 @@ impl Replica {
         if ready.must_sync() {
             let hard_state = self.raft.raft.hard_state();
             let log = self.raft.mut_store();
+            if log.record.term != hard_state.term {
+                self.election_backoff.record_new_term();
+            }
             let has_new_vote = (log.record.term, log.record.vote) != (hard_state.term, hard_state.vote);
             (log.record.term, log.record.vote) = (hard_state.term, hard_state.vote);
             log.record.commit_index = hard_state.commit;

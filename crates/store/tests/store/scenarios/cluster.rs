@@ -47,6 +47,8 @@ struct Process {
     writer: LogWriter,
     log_writes: Vec<LogWrite>,
     log_sequence: u64,
+    /// The completion tick, the number of `log_writes` and the sequence of the fsync in progress.
+    fsync: Option<(u64, usize, u64)>,
     jobs: VecDeque<Job>,
 }
 
@@ -69,6 +71,8 @@ pub struct Cluster {
     pub send_delays: BTreeMap<u64, u64>,
     /// Nodes whose log writes do not complete.
     pub stalled_logs: BTreeSet<u64>,
+    /// The ticks that each fsync of a node's log takes. Later writes wait for the next one.
+    pub fsync_ticks: BTreeMap<u64, u64>,
     /// Nodes whose jobs do not run.
     pub stalled_jobs: BTreeSet<u64>,
     /// `None` is the default.
@@ -190,8 +194,8 @@ impl Cluster {
             Ok(opened) => opened,
             Err(error) => return drop(self.fatal_errors.insert(id, error)),
         };
-        self.processes
-            .insert(id, Process { node, writer, log_writes: Vec::new(), log_sequence: 0, jobs: VecDeque::new() });
+        let (log_writes, jobs) = Default::default();
+        self.processes.insert(id, Process { node, writer, log_writes, log_sequence: 0, fsync: None, jobs });
         for peer in self.disks.keys().copied().filter(|&peer| peer != id).collect::<Vec<_>>() {
             self.send_input(id, Input::PeerFound { node: NodeId(peer), address: create_store_info(peer).address });
         }
@@ -273,8 +277,12 @@ impl Cluster {
         process.log_sequence = process.log_sequence.max(outputs.log_sequence);
         process.jobs.extend(outputs.jobs);
         if !process.log_writes.is_empty() && !self.stalled_logs.contains(&id) {
-            process.writer.write(&std::mem::take(&mut process.log_writes))?;
-            process.node.handle_input(Input::Persisted(process.log_sequence))?;
+            let completion_tick = self.tick + self.fsync_ticks.get(&id).unwrap_or(&0);
+            process.fsync.get_or_insert((completion_tick, process.log_writes.len(), process.log_sequence));
+        }
+        if let Some((_, write_count, sequence)) = process.fsync.take_if(|(tick, ..)| *tick <= self.tick) {
+            process.writer.write(process.log_writes.drain(..write_count).as_slice())?;
+            process.node.handle_input(Input::Persisted(sequence))?;
         } else if let Some(job) = process.jobs.pop_front_if(|_| !self.stalled_jobs.contains(&id)) {
             process.node.handle_input(Input::Completed(job.execute(&disks)))?;
         } else {

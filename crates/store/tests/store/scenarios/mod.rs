@@ -24,6 +24,7 @@ mod replication;
 mod restarts_beside_absent_voter;
 mod restored_cluster;
 mod returning_nodes;
+mod slow_disks;
 mod stalled_disks;
 mod torn_writes;
 mod unequal_replicas;

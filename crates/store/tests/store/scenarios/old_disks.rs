@@ -5,7 +5,8 @@ use quirelog_format::ShardId;
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::shard::Reply;
 use quirelog_store::memory::DiskImage;
-use quirelog_store::node::force_recovery;
+use quirelog_store::node::{Loss, force_recovery};
+use quirelog_store::storage::WriteStamp;
 
 use super::cluster::{Cluster, LONG_WAIT_TICKS, SHARD, unwrap_reply, wrap_command};
 use crate::ledger::Ledger;
@@ -251,4 +252,60 @@ fn entry_that_no_report_shows_is_never_applied() {
     let hot_bytes = [leader, late].map(|node| cluster.get_replica(node, SHARD).unwrap().usage.unwrap().hot_bytes);
     assert_eq!(hot_bytes[0], hot_bytes[1], "the replicas have diverged");
     cluster.assert_replica_complete(late);
+}
+
+/// Restarts all three nodes with `witnesses`, and returns the ones that they had.
+fn replace_witnesses(cluster: &mut Cluster, witnesses: [Option<WriteStamp>; 3]) -> [Option<WriteStamp>; 3] {
+    (1..=3).for_each(|node| cluster.kill_node(node));
+    let previous_witnesses = [1, 2, 3]
+        .map(|node| std::mem::replace(&mut *cluster.get_disk(node).witness.lock(), witnesses[node as usize - 1]));
+    (1..=3).for_each(|node| cluster.start_node(node));
+    previous_witnesses
+}
+
+#[test]
+fn witnesses_of_earlier_runtime_directories_mark_no_disk_as_lost() {
+    let mut cluster = Cluster::create(3);
+    let mut earlier_witnesses = Vec::new();
+    for _ in 0..3 {
+        earlier_witnesses.push(replace_witnesses(&mut cluster, [None; 3]));
+        cluster.assert_nothing_lost();
+        cluster.wait_until_settled();
+    }
+    for witnesses in earlier_witnesses {
+        replace_witnesses(&mut cluster, witnesses);
+        assert_eq!([1, 2, 3].map(|node| cluster.get_replica(node, SHARD).unwrap().loss), [None; 3]);
+        cluster.assert_nothing_lost();
+    }
+}
+
+#[test]
+fn witness_of_an_earlier_runtime_directory_lets_no_old_disk_vote() {
+    let mut cluster = Cluster::create(3);
+    let [_, restored, _] = cluster.get_roles();
+    let earlier_witnesses = replace_witnesses(&mut cluster, [None; 3]);
+    cluster.assert_nothing_lost();
+    cluster.wait_until_settled();
+    let leader = roll_back_one_of_two_copies(&mut cluster, false);
+    cluster.kill_node(restored);
+    *cluster.get_disk(restored).witness.lock() = earlier_witnesses[restored as usize - 1];
+    cluster.start_node(restored);
+    cluster.assert_no_leader();
+    cluster.start_node(leader);
+    cluster.assert_nothing_lost();
+}
+
+#[test]
+fn witness_beyond_the_end_of_an_earlier_lineage_marks_the_disk_as_lost() {
+    let mut cluster = Cluster::create(3);
+    let [_, restored, _] = cluster.get_roles();
+    let backup = cluster.copy_disk(restored);
+    cluster.commit_records(5);
+    cluster.isolated_nodes.insert(restored);
+    let witness = cluster.get_disk(restored).witness.lock().take();
+    cluster.restore_node(restored, backup);
+    cluster.kill_node(restored);
+    *cluster.get_disk(restored).witness.lock() = witness;
+    cluster.start_node(restored);
+    assert_eq!(cluster.get_replica(restored, SHARD).unwrap().loss, Some(Loss::BehindWitness));
 }
