@@ -1,6 +1,6 @@
 # One damaged session holds all workflows of its restored shard
 
-**Status.** Fixed, except for the two cases below.
+**Status.** Fixed, except for a known sender.
 
 **Found by** an independent model tester of the operator's tools. Another one found that it holds the whole cluster since [a forced recovery pauses its shards](settling-a-forced-recovery.md).
 
@@ -18,10 +18,12 @@ repair, and continues only after `corrupt_data`. Every other failure names its s
 | Keep that session's repair pending after the release | It loses nothing, but each open and each delivery must then consult the record. Not attempted |
 | **Skip what the report has listed** | The operator has the messages before the release |
 
-**Still open.** The release fails, with the session's name, if the comparison could read the session, or if that is the known sender of a lost message. A hold needs a step, and
-without one the repaired sender could send again. The second option would end both.
+If only the release meets the damage, it fails and notes those sessions in the settlement. The next comparison treats them as unreadable. Before, the error advised a delete, which dropped messages that no report had listed.
+
+**Still open.** The release fails, with the session's name, if that is the known sender of a lost start or signal. A hold needs a step, and without one the repaired sender could send again. The second option would end that.
+The operator can delete the session, since the report lists all its messages.
 
 **Cost.** A skipped session is not held, and after a repair gets only the messages that are still in an outbox.
 
-**Test.** `release_skips_a_damaged_session_whose_messages_the_report_lists` and `release_names_a_session_that_was_damaged_after_the_report` in
+**Test.** `release_skips_a_damaged_session_whose_messages_the_report_lists`, `comparison_lists_the_messages_of_a_session_whose_damage_only_the_release_has_met` and `release_names_a_session_that_was_damaged_after_the_report` in
 `examples/ledger/tests/ledger/shard_restore/records.rs`.

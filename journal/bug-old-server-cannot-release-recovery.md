@@ -1,6 +1,6 @@
 # A serving process of 0.4.0 cannot release a recovery without a backup
 
-**Status.** Open. The errors and the manual now give the remedy.
+**Status.** Fixed.
 
 **Found by** an independent model tester of forced recoveries.
 
@@ -9,8 +9,7 @@
 
 **Cause.** [The pause](settling-a-forced-recovery.md#the-hold) applies at every cluster version, and 0.4.0 releases a paused shard only if the backup has a record for it.
 
-**Not fixed.** The error of 0.4.0 cannot change. Both commands that it leads to, and `docs/recovery.md`, now say to upgrade the serving processes and repeat the release. A pause
-only from version 6 would bring back the lost and repeated messages of clusters with a backup. An empty record in a backup that is off was not tried.
+**Fix.** Without a backup, `compare-messages` stores an empty settlement for each recovered shard, which 0.4.0 accepts, and reports the shard as not checked. The error of 0.4.0 cannot change, so the command that it names leads there.
+A pause only from version 6 was rejected: it would bring back the lost and repeated messages of clusters with a backup.
 
-**Test.** `comparison_without_a_backup_names_the_release_and_the_upgrade` in `examples/ledger/tests/ledger/shard_restore/records.rs` checks the remedy. The refusal itself needs the
-binary of 0.4.0, and has no test.
+**Test.** `comparison_without_a_backup_stores_the_settlement_that_the_previous_release_needs` in `examples/ledger/tests/ledger/shard_restore/records.rs`.

@@ -1,6 +1,6 @@
 # A refused release has delivered an outdated plan
 
-**Status.** Fixed for a refused release. Open for one that fails midway.
+**Status.** Fixed.
 
 **Found by** an independent model tester of forced recoveries.
 
@@ -11,10 +11,15 @@ compared again and released. The credit of 500 arrived twice, and the report was
 
 **Fix.** `settle_shards` (`crates/engine/src/backup/shard_restore.rs`) reads and checks the records of all shards before it applies one.
 
-**Still open.** By reading, the same follows if a release fails after its first delivery and the second loss precedes its repeat, or if the second comparison is killed between
-the records of two shards and the release follows. The comparison would have to read a recovered shard's states since its recovery, and a plan would have to name the generations
-that it covers. Not attempted, and no test shows these.
+Three more paths to the same result were found by reading:
 
-**Cost.** The release has the plans of all shards in memory at once.
+| Path | Fix |
+| --- | --- |
+| A release fails after its first delivery, and the sender's shard is lost before the repeat | Once a shard has a settlement, the comparison also reads its states since the loss. It lists that arrival, and holds the sender |
+| The second comparison is killed between the records of two shards | It writes the records of the shards without a settlement last, so the release is refused until every older one is replaced. Naming the covered generations in each plan would have changed the record's format |
+| A shard is recovered again while a release delivers its messages | The release compares the generations before it ends the pause. This has no test |
 
-**Test.** `refused_release_delivers_no_message_whose_sender_a_second_recovery_has_lost` in `crates/quirelog/tests/http/recovered_messages.rs`.
+**Cost.** The release has the plans of all shards in memory at once. A repeated `restore-shard` waits for the backup of the restored shards.
+
+**Test.** `refused_release_delivers_no_message_whose_sender_a_second_recovery_has_lost`, `message_that_an_interrupted_release_has_delivered_is_listed_after_the_loss_of_its_sender` and
+`shard_without_a_settlement_gets_none_while_another_has_an_outdated_one` in `crates/quirelog/tests/http/recovered_messages.rs`.

@@ -1,6 +1,6 @@
 # A shard restore's report calls restored senders of 0.3.0 `(lost)`
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by** an independent model tester of the operator's tools.
 
@@ -10,6 +10,6 @@ transfer that existed, ran again and completed. An operator who books the sender
 **Cause.** By reading: messages of 0.3.0 have no parent id (`read_start` in `crates/workflow/src/tables/lineage.rs`), and `mark_restored_parents` (`shard_restore/planning.rs`)
 turns an unknown parent into `false`.
 
-**Not fixed.** Not yet attempted. A call has its caller's `workflow_key`, which could identify the parent.
+**Fix.** The report looks up the parent of a call by its `workflow_key` in the restored session. If that finds none, or the message is a `send`, `is_parent_restored` is `null` and the table has `(unknown)`. Only a named workflow is `(lost)`.
 
-**Test.** None yet.
+**Test.** `recovered_messages::report_calls_no_restored_sender_lost_if_its_messages_do_not_name_it`, whose messages omit the parent as those of 0.3.0 do. The tester's run with the binary of 0.3.0 was not repeated.

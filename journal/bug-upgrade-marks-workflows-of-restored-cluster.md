@@ -13,4 +13,12 @@
 **Cost.** A restore that 0.4.0 made keeps the behaviour of 0.4.0. So does any restore after a process of 0.4.0 has written the marker, since it drops the field.
 
 **A second tester** showed that 0.4.0 does not drop the time at once, because it writes most updates to other objects than the marker. So after a restore, a short rollback and a second upgrade, workflows that began during the rollback pause once.
-It also reproduced the false pause after a restart during an outage of the bucket. Both are open, and have no expected failure.
+It also reproduced the false pause after a restart during an outage of the bucket. Both are open.
+
+| Option for the open cases | Result |
+| --- | --- |
+| Exempt the workflows whose `created_at_ms` follows the marker's time | A lost owner with a fast clock would exempt a restored workflow, which could then pay twice. The present error is a pause |
+| Keep the time in the shard | It ends the case without the bucket from cluster version 6 on, but not the rollback, which precedes that version. Not built |
+| Without a marker, mark nothing | A session that 0.4.0 has used since a restore has the same bytes as one that was just restored, so this skips the checks of the second |
+
+The expected failure is `restored_reruns::known_issue_workflow_that_began_during_a_rollback_after_a_restore_is_not_marked`.

@@ -52,7 +52,8 @@ Any other mark expires after `--retention`, like the keys of the signals that a 
 
 - A run in order that reads other data after a restore without a record still takes the keys by position. That is [the assumption](../docs/guarantees.md#a-restored-workflow-repeats-its-steps).
 - A unique hash is wrong if the function captures a counter that timing decides, and gets its purpose from state that it does not capture.
-- `held-work` does not show which workflows will pause, because that depends on results which do not exist yet.
+- `held-work` does not show which workflows will pause, because that depends on results which do not exist yet. Of two equal held sessions whose workflow waits for a signal, one pauses and the other does not if the signals differ.
+  Listing those that may pause would list every unfinished workflow, except after a session's restore, where `held-work` lists the undone ones.
 - A generation that 0.4.0 has opened [marks no workflow](bug-upgrade-marks-workflows-of-restored-cluster.md), and nor does one whose marker 0.4.0 has written since.
 
 ## Cost

@@ -35,9 +35,26 @@ Those segments follow no base, so the checks for holes exempt the upper half of 
 The first version missed that for the purges of a shortened retention, which an existing test showed.
 A shard of 0.4.0 empties the queue when a recording starts, so this needs cluster version 6.
 
+## Several losses
+
+A survivor can be from before a release, and a release can fail after some deliveries. So a shard's pause does not show that it has exchanged no message since its loss.
+
+Each generation continues an earlier one from a fork: the position in its survivor's queue, or the cut in its restore's record. The comparison follows those forks back to the first unsettled cut, and reads forward from there.
+It reads the other shards in the same way, so it never takes their lost steps for surviving ones.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| Where a paused survivor's comparison starts | At its own last cut | It lacks the messages of the first loss, which only the lost history has had |
+| | **At the cut of the first loss** | The report repeats that loss's rows, whose holds are lost too |
+| Which arrivals are lost | Those above the sender's last sequence number | A message that the sender enqueued between the losses hides those of the first |
+| | **Those after the end of each generation's run of numbers** | An outbox skips 2^32 numbers in a new generation, so the runs are apart |
+
+The first base of a generation lacks a session's steps until it has that session's image. The shard is paused then, unless the release preceded the end of that base, which the report says.
+
 ## Limits
 
 - Below version 6, or if the queue exceeds the 128 MiB that memory keeps, the state at the survivor's last archived cut stands for the recovered one. The report says so, and can list surviving messages as lost.
 - The comparison reads every session of the recovered shards. It was not timed.
 - If a recovered shard loses every replica before `compare-messages` has run, `restore-shard` settles only the second loss.
-- A survivor from before the release of a cluster's restore is paused for that restore, and its release compares nothing. One from before the release of its shard [is compared wrongly](bug-survivor-from-before-release-misses-messages.md).
+- Below version 6, or before it has archived a cut, a survivor from before the release of a cluster's restore stays paused for that restore, and its release compares nothing.
+- Below version 6, the report after a survivor that is paused for `restore-shard` can call a sender `(lost)` that began during that pause.

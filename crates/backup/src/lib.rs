@@ -65,7 +65,7 @@ pub use lookup::{Cursor, CutInterval, Lookup};
 pub use omitted_changes::{MAX_OMITTED_DURATION_MS, OmittedChanges};
 pub use pacing::wait_until_upload_is_due;
 pub use plan::RestorePlan;
-pub use restore_records::{RestoreRecord, SettlementStage};
+pub use restore_records::{RestoreRecord, SettlementStage, write_settlements};
 pub use rotating_record::RotatingRecord;
 pub use settlement_states::SettlementStates;
 pub use shards::{fetch_retention, fetch_status, submit_command};

@@ -90,6 +90,15 @@ impl MarkSearch {
         Ok((self.plan_shard(mark, index).await?, index))
     }
 
+    /// The generation of the last mark of a cut up to `number`, unless the archive lacks it. No later search finds a later mark.
+    pub async fn find_cut_generation(&mut self, number: u64) -> Result<Option<u64>> {
+        match self.find_mark(MarkFilter { limit: Cut { number, time_ms: u64::MAX }, is_exact: true }).await {
+            Ok((_, index)) => Ok(Some(get_position_generation(self.bases[index].position))),
+            Err(Error::Refused(_) | Error::Missing(_) | Error::Corrupt(_)) => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     pub async fn load_period(&mut self, index: usize) -> Result<&Period> {
         if !self.periods.contains_key(&index) {
             let period = self.archive.read_period(&self.bases, index, |_| {}).await?;

@@ -28,6 +28,22 @@ pub enum SettlementStage {
     },
 }
 
+/// Stores the result of one comparison, which has a record for the generation of each shard. The shards without a settlement come
+/// last, so a release is refused for as long as another shard has one from before their loss.
+pub async fn write_settlements(records: &[(ShardArchive, u64, RestoreRecord)]) -> Result<()> {
+    let mut first_records = Vec::new();
+    for entry @ (archive, generation, record) in records {
+        match archive.has_settlement(*generation).await? {
+            true => archive.write_restore_record(*generation, record).await?,
+            false => first_records.push(entry),
+        }
+    }
+    for (archive, generation, record) in first_records {
+        archive.write_restore_record(*generation, record).await?;
+    }
+    Ok(())
+}
+
 impl ShardArchive {
     fn get_restore_record_path(&self, generation: u64) -> Path {
         self.get_record_path("restored", generation)
@@ -46,18 +62,31 @@ impl ShardArchive {
         }
     }
 
+    /// As `read_restore_record`, but a damaged record counts as absent. The verification reports it.
+    pub async fn read_intact_restore_record(&self, generation: u64) -> Result<Option<RestoreRecord>> {
+        match self.read_restore_record(generation).await {
+            Err(Error::Corrupt(_)) => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Whether a release may have delivered messages to `generation`.
+    pub(crate) async fn has_settlement(&self, generation: u64) -> Result<bool> {
+        match self.read_restore_record(generation).await {
+            Err(Error::Corrupt(_)) => Ok(true),
+            result => Ok(result?.is_some_and(|record| record.stage != SettlementStage::Unplanned)),
+        }
+    }
+
     /// Removes the messages from the records before `generation`, whose own settlement has replaced them. A purge does not
     /// visit these records.
     pub async fn erase_earlier_settlements(&self, generation: u64) -> Result<()> {
         for generation in 1..generation {
-            match self.read_restore_record(generation).await {
-                Ok(Some(RestoreRecord { cut_number, stage: SettlementStage::Planned(_) })) => {
-                    let record = RestoreRecord { cut_number, stage: SettlementStage::Unplanned };
-                    self.write_restore_record(generation, &record).await?;
-                }
-                // The verification reports a damaged record.
-                Ok(_) | Err(Error::Corrupt(_)) => {}
-                Err(error) => return Err(error),
+            if let Some(RestoreRecord { cut_number, stage: SettlementStage::Planned(_) }) =
+                self.read_intact_restore_record(generation).await?
+            {
+                let record = RestoreRecord { cut_number, stage: SettlementStage::Unplanned };
+                self.write_restore_record(generation, &record).await?;
             }
         }
         Ok(())

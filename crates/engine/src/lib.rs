@@ -22,7 +22,7 @@ mod skip_backoff;
 pub mod sql;
 pub mod task;
 
-pub use backup::{NeighborTimes, PastPoint};
+pub use backup::{NeighborTimes, PastPoint, SettlementFailure};
 pub use delay_queue::DelayQueue;
 pub use engine::{BoundSession, Engine, EngineConfig, Limits, SessionWaker};
 pub use forced_recovery::RecoveryBucket;

@@ -180,6 +180,10 @@ pub enum Switch {
     UnbufferedJournal,
     /// Each reading moves the clock of a new `TestEngine` by 1 ms. `QUIRELOG_TICKING_TEST_CLOCK` selects that for a process.
     TickingTestClock,
+    /// A step records neither its generation nor a transaction's signals, as in release 0.4.0.
+    NoRestoreRecords,
+    /// A message does not name the workflow that has sent it, as in release 0.3.0.
+    NoMessageParents,
 }
 
 thread_local! {

@@ -6,7 +6,6 @@ use quirelog_api::session::{RestoreOptions, RestoreReply};
 use quirelog_engine::error::{Error, Result};
 use quirelog_engine::task::run_to_completion;
 use quirelog_engine::{Engine, PastPoint};
-use quirelog_format::PageSource;
 use quirelog_workflow::RestoreRequest;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -68,12 +67,10 @@ async fn restore_on_owner(
         session.require_absent().await?;
         Some(deleted?)
     };
+    let engine = engine.clone();
     let restore = async move {
-        let (_permit, restored_lsn, sequence) = (permit, past.view.state().lsn, past.get_sequence());
-        let deleted = deleted.as_ref().map(|pin| &pin.view);
-        let replace = session.replace_database(&past.view, deleted, move |session, step, replaced| {
-            request.merge_tables(session, step, &replaced, uid, restored_lsn, sequence)
-        });
+        let (_permit, deleted) = (permit, deleted.as_ref().map(|pin| &pin.view));
+        let replace = request.restore_state(&engine, &session, &past.view, deleted, past.get_sequence());
         let reply = replace.await.map_err(TemporaryPin::convert_error)?;
         tracing::warn!(session = %session.id(), ?reply, "restored the session to a past state");
         Ok(reply)

@@ -26,11 +26,14 @@ pub struct Caller {
     /// When the caller's session sends a `Message::Cancel`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u64>,
+    /// Only the sender of a signal has it. The receipt repeats it, so the target's backup names the sender after a restore.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub workflow_id: Option<String>,
 }
 
 impl Caller {
     pub fn new(session: SessionId, workflow_key: i64, deadline_ms: Option<u64>) -> Self {
-        Self { session, workflow_key, is_tracked: true, deadline_ms }
+        Self { session, workflow_key, is_tracked: true, deadline_ms, workflow_id: None }
     }
 }
 
@@ -124,6 +127,9 @@ pub enum Message {
         /// That of the `ResendReply` which this answers.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         call_created_at_ms: Option<u64>,
+        /// That of the `Caller`.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        workflow_id: Option<String>,
     },
     /// Asks for the reply to a call again, since a restore of the caller may have lost it. It follows the call's `Start`
     /// in the same outbox, and is ignored while the callee is unfinished.
@@ -260,7 +266,7 @@ pub struct MessageBatch {
     pub lost_starts: Vec<LostStart>,
 }
 
-/// A `send`, a `call` or a signal that a lost step of the restored workflow `parent_id` made, and that a surviving step has received.
+/// A `send`, a `call` or a signal that a lost step of the workflow `parent_id` made, and that a surviving step has received.
 /// For a signal, `workflow_id` is its id, and `input` is the result of `format_signal_arguments`.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct LostStart {

@@ -1,15 +1,21 @@
 //! The step that restores a session to one of its past states. See journal/session-restore.md.
 
+mod pruned_signals;
+
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use quirelog_api::session::RestoreReply;
+use quirelog_engine::Engine;
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::journal::{StepKind, copy_undone_entries, has_expired_entries};
 use quirelog_engine::session::{ReplacedState, Session, Step};
-use quirelog_format::{Lsn, SessionUid};
+use quirelog_format::{Lsn, PageSource, SessionUid};
+use quirelog_pages::View;
 use quirelog_protocol::shard::ShardSequence;
 
+pub(crate) use self::pruned_signals::{PrunedSignals, SignalSearch};
 use crate::tables::undone::Losses;
 use crate::tables::{self, holds, restore, signals, undone};
 use crate::time::convert_to_ms;
@@ -19,6 +25,19 @@ const JOURNAL_KIND: &str = "restore";
 const LASTING_KINDS: [&str; 3] = [JOURNAL_KIND, signals::JOURNAL_KIND, signals::REFUSAL_JOURNAL_KIND];
 /// How many signals or workflows a refusal names.
 const MAX_NAMED_LOSS_COUNT: usize = 10;
+/// The workflows can prune more signals during a search.
+const MAX_SEARCH_COUNT: u32 = 3;
+
+/// One attempt to replace the database.
+struct Attempt {
+    uid: SessionUid,
+    restored_lsn: Lsn,
+    sequence: ShardSequence,
+    pruned_signals: PrunedSignals,
+    may_search: bool,
+    /// Set if the attempt has failed for lack of that search.
+    next_search: Option<SignalSearch>,
+}
 
 pub struct RestoreRequest {
     pub idempotency_key: String,
@@ -57,26 +76,59 @@ impl RestoreRequest {
         Err(Error::new(ErrorCode::AlreadyExists, detail))
     }
 
-    /// Runs on the past state at `restored_lsn` of the incarnation `uid`. The shard must have allocated `sequence` after the
-    /// request arrived.
-    pub fn merge_tables(
+    /// Replaces the database of `session`, or its `deleted` state, with `past`. The shard must have allocated `sequence` after the
+    /// request arrived. As `Session::replace_database`, it must not be dropped halfway.
+    pub async fn restore_state(
+        self,
+        engine: &Engine,
+        session: &Arc<Session>,
+        past: &View,
+        deleted: Option<&View>,
+        sequence: ShardSequence,
+    ) -> Result<RestoreReply> {
+        let (request, uid, restored_lsn) = (Arc::new(self), past.get_uid(), past.state().lsn);
+        let (mut pruned_signals, mut search_count) = (PrunedSignals::default(), 0);
+        loop {
+            let may_search = search_count < MAX_SEARCH_COUNT;
+            let attempt = Attempt { uid, restored_lsn, sequence, pruned_signals, may_search, next_search: None };
+            let (request, attempt) = (request.clone(), Arc::new(Mutex::new(attempt)));
+            let merged_attempt = attempt.clone();
+            let replace = session.replace_database(past, deleted, move |session, step, replaced| {
+                request.merge_tables(session, step, &replaced, &mut merged_attempt.lock())
+            });
+            let result = replace.await;
+            let Some(search) = attempt.lock().next_search.take() else { return result };
+            pruned_signals = std::mem::take(&mut attempt.lock().pruned_signals);
+            pruned_signals.read_backup(engine, session.id(), uid, restored_lsn, search).await?;
+            search_count += 1;
+        }
+    }
+
+    /// Runs on the past state.
+    fn merge_tables(
         &self,
         session: &Session,
         step: &mut Step<'_>,
         replaced: &ReplacedState<'_>,
-        uid: SessionUid,
-        restored_lsn: Lsn,
-        sequence: ShardSequence,
+        attempt: &mut Attempt,
     ) -> Result<RestoreReply> {
+        let Attempt { uid, restored_lsn, sequence, ref pruned_signals, may_search, .. } = *attempt;
         self.check_retention(step, replaced, restored_lsn)?;
         step.remove_size_limit();
         let db = step.get_engine_connection();
         tables::ensure_tables(db, session.id())?;
         let losses = match tables::has_tables(replaced.connection)? {
-            true => undone::record_undone_workflows(step, restored_lsn, replaced)?,
+            true => {
+                let last_restore_lsn = find_last_restore_lsn(replaced, restored_lsn)?;
+                undone::record_undone_workflows(step, restored_lsn, replaced, pruned_signals, last_restore_lsn)?
+            }
             false => Losses::default(),
         };
-        self.check_losses(&losses)?;
+        if may_search && pruned_signals.needs_search(&losses.search, restored_lsn) {
+            attempt.next_search = Some(losses.search);
+            return Err(Error::invalid_request("the restore lacks the signals of pruned runs"));
+        }
+        self.check_losses(&losses, pruned_signals, restored_lsn)?;
         let is_lasting = |kind: &str, lsn: Lsn| {
             LASTING_KINDS.contains(&kind) && losses.signal_lsns.binary_search(&(lsn.0 as i64)).is_err()
         };
@@ -105,8 +157,8 @@ impl RestoreRequest {
             .map(|()| reply)
     }
 
-    fn check_losses(&self, losses: &Losses) -> Result<()> {
-        let Losses { signal_lsns, retried_callee_ids, signalling_transaction_lsns, uncounted_run_ids } = losses;
+    fn check_losses(&self, losses: &Losses, pruned_signals: &PrunedSignals, restored_lsn: Lsn) -> Result<()> {
+        let Losses { signal_lsns, retried_callee_ids, signalling_transaction_lsns, uncounted_run_ids, search } = losses;
         let mut problems = Vec::new();
         if !signal_lsns.is_empty() {
             problems.push(format!(
@@ -123,6 +175,16 @@ impl RestoreRequest {
                 signalling_transaction_lsns.len(),
                 &signalling_transaction_lsns[..signalling_transaction_lsns.len().min(MAX_NAMED_LOSS_COUNT)]
             ));
+        }
+        if problems.is_empty() && !pruned_signals.covers_unrecorded_steps(search, restored_lsn) {
+            problems.push(format!(
+                "{} workflows have continued as new since, and lose any signals that transactions up to LSN {} sent them",
+                search.keys.len(),
+                search.last_unrecorded_lsn
+            ));
+        }
+        if let Some(failure) = pruned_signals.failure.as_ref().filter(|_| !problems.is_empty()) {
+            problems.push(format!("those signals cannot be read from the backup ({failure})"));
         }
         if !uncounted_run_ids.is_empty() {
             problems.push(format!(
@@ -160,6 +222,16 @@ impl RestoreRequest {
             self.retention
         )))
     }
+}
+
+/// Returns 0 unless `replaced` has a restore after `restored_lsn`.
+fn find_last_restore_lsn(replaced: &ReplacedState<'_>, restored_lsn: Lsn) -> Result<u64> {
+    if !replaced.connection.table_exists(Some("main"), "_quirelog_journal")? {
+        return Ok(0);
+    }
+    // The name of a token may follow the kind.
+    let sql = "SELECT coalesce(max(lsn), 0) FROM _quirelog_journal WHERE lsn > ?1 AND instr(kind, ?2) = 1";
+    Ok(replaced.connection.query_row(sql, (restored_lsn.0 as i64, JOURNAL_KIND), |row| row.get::<_, i64>(0))? as u64)
 }
 
 /// Refuses a restore or a release that was sent before the session's last restore. A client that still waits for the reply sends

@@ -27,6 +27,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::shard_restore::SettlementFailure;
 use crate::clock::{Clock, format_time, wait_briefly_for_clock_check};
 use crate::engine::Engine;
 use crate::error::{Error, ErrorCode, Outcome, Result};
@@ -138,7 +139,7 @@ impl Engine {
 
     /// A released shard forgets its restore, so none is released before all have finished, and `apply_settlement` has succeeded
     /// for each one that was restored in place.
-    pub async fn release_workflows<F: Future<Output = Result<()>>>(
+    pub async fn release_workflows<F: Future<Output = Result<(), SettlementFailure>>>(
         &self,
         apply_settlement: impl Fn(Vec<u8>) -> F,
     ) -> Result<()> {
@@ -245,6 +246,10 @@ impl Engine {
         Ok(self.store.submit(shard, Command::ConditionalArchive { precondition, command }).await.map(drop)?)
     }
 
+    pub fn get_cluster_version(&self) -> u32 {
+        self.membership.get_routes().map.cluster_version
+    }
+
     fn get_shard_archive(&self, shard: ShardId) -> ShardArchive {
         ShardArchive::new(self.backup.bucket.clone(), self.membership.get_routes().map.settings.cluster_id, shard)
     }
@@ -318,7 +323,7 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
         copy_migrations(&engine).await;
-        archiver.set_cluster_version(engine.membership.get_routes().map.cluster_version);
+        archiver.set_cluster_version(engine.get_cluster_version());
         let delay = archiver.archive_events().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
             interval

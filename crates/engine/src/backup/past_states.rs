@@ -2,12 +2,13 @@
 
 mod by_time;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog_backup::{Listing, Lookup, PastState, ShardArchive, fetch_retention, fetch_status, get_cutoff_ms};
 use quirelog_format::{Lsn, PageSource, PinId, SessionId, SessionUid, ShardId};
-use quirelog_pages::{Pages, View};
+use quirelog_pages::{ImageHistory, ImageVerifier, Pages, View};
 use quirelog_protocol::StoreError;
 use quirelog_protocol::shard::{
     ArchiveCommand, ArchiveQuery, ArchiveStatus, Command, Query, Rejection, Reply, RetentionLease, SessionImage,
@@ -185,6 +186,25 @@ impl Engine {
                 Err(search.describe_absence("its delete", cause).await)
             }
         }
+    }
+
+    /// Returns the state of the incarnation `uid` at `lsn`, with those before it that the same image of the backup has. The caller
+    /// must hold an earlier state, which keeps them from expiring.
+    pub async fn open_past_history(&self, session: &SessionId, uid: SessionUid, lsn: Lsn) -> Result<Arc<ImageHistory>> {
+        let _permit = self.backup.images.search_permits.acquire().await;
+        let search = self.start_search(session, 0).await?;
+        let status = fetch_status(&*self.store, search.shard).await?;
+        let (archive, generation) = (&search.archive, status.generation);
+        let find_state = || async move { archive.open_history(session, generation).await?.find_state(uid, lsn).await };
+        let mut state = find_state().await?;
+        if state.is_none() {
+            search.wait_for_events(&status).await?;
+            state = find_state().await?;
+        }
+        let Some(state) = state else { return Err(search.describe_absence(&format!("LSN {lsn}"), "").await) };
+        let cluster = self.membership.get_routes().map.settings.cluster_id;
+        let verifier = ImageVerifier::new(self.backup.bucket.store.clone(), cluster);
+        Ok(verifier.open_history(search.archive.load_state(&state).await?)?)
     }
 
     async fn start_search<'a>(&'a self, session: &'a SessionId, ttl_ms: u64) -> Result<Search<'a>> {

@@ -10,6 +10,19 @@ use crate::engine::Engine;
 use crate::error::{Error, Result};
 use crate::session::Session;
 
+/// Why the settlement of a shard has not been applied.
+pub struct SettlementFailure {
+    pub error: Error,
+    /// Replaces the stored settlement, for the next comparison to read.
+    pub revised_settlement: Option<Vec<u8>>,
+}
+
+impl From<Error> for SettlementFailure {
+    fn from(error: Error) -> Self {
+        Self { error, revised_settlement: None }
+    }
+}
+
 impl Engine {
     /// The shard of `session`, and the generation of its epoch.
     pub fn get_history(&self, session: &Session) -> (ShardId, u64) {
@@ -42,7 +55,7 @@ impl Engine {
 
     /// Passes the settlement of each shard's generation to `apply_settlement`, unless that has succeeded before. It applies none
     /// while a shard lacks its own, because that shard's loss can have outdated the others.
-    pub(super) async fn settle_shards<F: Future<Output = Result<()>>>(
+    pub(super) async fn settle_shards<F: Future<Output = Result<(), SettlementFailure>>>(
         &self,
         shards: &[(ShardId, ArchiveStatus)],
         apply_settlement: impl Fn(Vec<u8>) -> F,
@@ -53,12 +66,23 @@ impl Engine {
         }
         for (shard, generation, (cut_number, settlement)) in plans {
             let archive = self.get_shard_archive(shard);
-            apply_settlement(settlement).await?;
+            if let Err(SettlementFailure { error, revised_settlement }) = apply_settlement(settlement).await {
+                if let Some(stage) = revised_settlement.map(SettlementStage::Planned) {
+                    archive.write_restore_record(generation, &RestoreRecord { cut_number, stage }).await?;
+                }
+                return Err(error);
+            }
             archive.erase_earlier_settlements(generation).await?;
             let announced_number = fetch_status(&*self.store, shard).await?.announced.number;
             let record = RestoreRecord { cut_number, stage: SettlementStage::Delivered { announced_number } };
             archive.write_restore_record(generation, &record).await?;
             quirelog_faults::reach("restore.settled");
+        }
+        // The deliveries can outlast another forced recovery.
+        for (shard, status) in shards {
+            if fetch_status(&*self.store, *shard).await?.generation != status.generation {
+                return Err(Error::unavailable(format!("shard {shard} was recovered or restored during the release")));
+            }
         }
         Ok(())
     }

@@ -261,7 +261,7 @@ async fn later_states_of_a_backlog_are_read_in_bytes_proportional_to_its_segment
             }
         };
         let archives = [ShardArchive::new(Bucket::new(bulk.clone()), cluster_id, SHARD)];
-        let (states, ()) = tokio::join!(SettlementStates::read(&*store, Some(&plan), &archives), archive_cuts);
+        let (states, ()) = tokio::join!(SettlementStates::read(&*store, &archives, &[], Some(&plan)), archive_cuts);
         bulk.state.lock().transferred_bytes = 0;
         let (states, verifier) = (states.unwrap().later.remove(0), ImageVerifier::new(bulk.clone(), cluster_id));
         let images: Vec<_> = states.stream_batches().try_concat().await.unwrap();

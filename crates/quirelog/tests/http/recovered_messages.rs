@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use quirelog::{App, Context};
-use quirelog_backup::{Bucket, RestoreRecord, SettlementStage, SettlementStates, ShardArchive, fetch_status};
-use quirelog_format::{SessionId, ShardId};
+use quirelog_backup::{
+    Bucket, RestoreRecord, SettlementStage, SettlementStates, ShardArchive, fetch_status, write_settlements,
+};
+use quirelog_faults::{Switch, set_thread_switch};
+use quirelog_format::{ClusterId, SessionId, ShardId};
 use quirelog_pages::ImageVerifier;
 use quirelog_state::MemoryStorage;
 use quirelog_workflow::Settlement;
@@ -17,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use crate::backup_fixture::BackupCluster;
+use crate::bucket::TestBucket;
 use crate::harness::{HttpReply, wait_until};
 use crate::restore::list_unconfirmed_targets;
 
@@ -39,6 +44,8 @@ fn create_app() -> App {
         for (kind, target, value) in &messages {
             match kind.as_str() {
                 "start" => drop(context.send(target, "credit", value).await?),
+                "call" => context.call::<()>(target, "credit", value).await?,
+                "post" => post_item(&context, value.clone()).await?,
                 _ => context.send_signal(target, "relay", "note", value).await?,
             }
         }
@@ -86,6 +93,19 @@ impl Fixture {
     async fn start_workflow(&self, session: &str, id: &str, name: &str, input: Value) {
         let body = json!({"name": name, "input": input});
         self.send_request("PUT", session, &format!("workflows/{id}"), body).await.expect_ok();
+    }
+
+    /// Each message has its kind, the index of its target and its value.
+    async fn send_relay_messages(&self, workflow_id: &str, messages: &[(&str, usize, &str)]) {
+        let messages = messages.iter().map(|(kind, index, value)| json!([kind, self.sessions[*index], value]));
+        let path = format!("workflows/{workflow_id}/signals/messages");
+        self.send_request("POST", &self.sessions[2], &path, messages.collect()).await.expect_ok();
+        self.wait_until_idle().await;
+    }
+
+    async fn get_sender_status(&self, workflow_id: &str) -> Value {
+        let sql = format!("SELECT status FROM _quirelog_workflows WHERE id = '{workflow_id}'");
+        self.query_value(&self.sessions[2], &sql).await
     }
 
     async fn run_transfer(&self, id: &str, sender_index: usize, target_index: usize) {
@@ -142,7 +162,7 @@ impl Fixture {
                 status.restore_stage.get_recovery_cut_number().map(|number| (shard, (status.generation, number))),
             );
         }
-        let states = SettlementStates::read(store, None, &archives).await.unwrap();
+        let states = SettlementStates::read(store, &archives, &[], None).await.unwrap();
         let (verifier, shards) = (ImageVerifier::new(bulk, settings.cluster_id), records.keys().copied().collect());
         let settlement = Settlement::plan(states, &[], verifier, shards, settings.shard_count).await.unwrap();
         for (shard, (generation, cut_number)) in records {
@@ -229,23 +249,53 @@ async fn refused_release_delivers_no_message_whose_sender_a_second_recovery_has_
     assert_eq!(fixture.list_items().await, [] as [String; 0], "{report}");
 }
 
-/// See `journal/bug-survivor-from-before-release-misses-messages.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the credit is lost")]
-async fn known_issue_recovery_from_a_survivor_that_missed_a_release_delivers_the_lost_message() {
+async fn recovery_from_a_survivor_that_missed_a_release_settles_both_losses() {
     let mut fixture = Fixture::start().await;
-    fixture.recover_shards([0, 1].map(|shard| fixture.copy_shard(shard))).await;
+    let first_survivor = fixture.copy_shard(1);
+    fixture.run_transfer("first-incoming", 0, 2).await;
+    fixture.run_transfer("first-outgoing", 2, 0).await;
+    fixture.recover_shards([fixture.copy_shard(0), first_survivor]).await;
+    fixture.start_workflow(&fixture.sessions[2], "paused", "transfer", json!(fixture.sessions[1])).await;
     let report = fixture.compare_messages().await;
     let survivor = fixture.copy_shard(1);
     fixture.release_workflows(&report).await;
     fixture.run_transfer("incoming", 0, 2).await;
-    fixture.backup.wait_for_backup().await;
+    fixture.run_transfer("outgoing", 3, 0).await;
     fixture.recover_shards([survivor]).await;
     let report = fixture.compare_messages().await;
+    assert_eq!(list_lost_inputs(&report), ["first-outgoing", "outgoing", "paused"].map(String::from).into());
+    let sends = report["lost_sends"].as_array().unwrap();
+    let restored_sends = sends.iter().filter(|send| send["started_workflows"][0]["is_parent_restored"] == true);
+    assert_eq!(Vec::from_iter(restored_sends.map(|send| &send["started_workflows"][0]["parent"]["id"])), ["paused"]);
     fixture.release_workflows(&report).await;
-    let items = fixture.list_items().await;
-    assert!(items != ["debit incoming"], "the credit is lost: {report}");
-    assert_eq!(items, ["credit incoming", "debit incoming"]);
+    let credits =
+        ["first-incoming", "first-outgoing", "incoming", "outgoing", "paused"].map(|id| format!("credit {id}"));
+    let debits = ["first-incoming", "incoming", "paused"].map(|id| format!("debit {id}"));
+    assert_eq!(fixture.list_items().await, [&credits[..], &debits[..]].concat(), "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn message_that_an_interrupted_release_has_delivered_is_listed_after_the_loss_of_its_sender() {
+    let mut fixture = Fixture::start().await;
+    fixture.recover_shards([fixture.copy_shard(0)]).await;
+    let survivor = fixture.copy_shard(1);
+    fixture.start_workflow(&fixture.sessions[2], "lost", "transfer", json!(fixture.sessions[0])).await;
+    let outbox_sql = "SELECT count(*) FROM _quirelog_workflow_outbox";
+    wait_until(async || fixture.query_value(&fixture.sessions[2], outbox_sql).await == 1).await;
+    fixture.compare_messages().await;
+    let credit_sql = "SELECT count(*) FROM _quirelog_workflows WHERE name = 'credit'";
+    assert_eq!(fixture.query_value(&fixture.sessions[0], credit_sql).await, 0);
+    // The release stops at the write of its record.
+    fixture.set_upload_delay(Duration::from_secs(3_600));
+    tokio::select! {
+        () = wait_until(async || fixture.backup.api.post(RELEASE_PATH, json!({})).await.status == 200) => unreachable!(),
+        () = wait_until(async || fixture.query_value(&fixture.sessions[0], credit_sql).await == 1) => {}
+    }
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    assert_eq!(list_lost_inputs(&report), ["lost".to_owned()].into(), "{report}");
+    assert_eq!(report["held_sessions"], json!([fixture.sessions[2]]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -326,6 +376,140 @@ async fn recovered_sender_pauses_unless_it_repeats_its_listed_messages() {
             assert_eq!(fixture.query_value(sender, status_sql).await, "completed");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_start_of_a_lost_sender_pauses_before_its_message() {
+    for (kind, precedes_release) in [("start", false), ("start", true), ("signal", false)] {
+        let mut fixture = Fixture::start().await;
+        let (sender, target, survivor) =
+            (fixture.sessions[2].clone(), fixture.sessions[0].clone(), fixture.copy_shard(1));
+        fixture.start_workflow(&sender, "lost", "relay", Value::Null).await;
+        fixture.send_relay_messages("lost", &[(kind, 0, "a")]).await;
+        fixture.recover_shards([survivor]).await;
+        let report = fixture.compare_messages().await;
+        // The repeated start gets another key, so its messages have other ids even in the same millisecond.
+        fixture.start_workflow(&sender, "other", "relay", Value::Null).await;
+        if precedes_release {
+            fixture.start_workflow(&sender, "lost", "relay", Value::Null).await;
+        }
+        fixture.release_workflows(&report).await;
+        fixture.start_workflow(&sender, "lost", "relay", Value::Null).await;
+        for id in ["lost", "other"] {
+            fixture.send_relay_messages(id, &[(kind, 0, "a")]).await;
+        }
+        let statuses = [fixture.get_sender_status("lost").await, fixture.get_sender_status("other").await];
+        assert_eq!(statuses, ["paused", "completed"], "{kind}: {report}");
+        let count_sql = "SELECT (SELECT count(*) FROM items) \
+            + (SELECT count(*) FROM _quirelog_workflow_inbox WHERE name = 'signal:note')";
+        assert_eq!(fixture.query_value(&target, count_sql).await, 2, "{kind}");
+    }
+}
+
+/// See `journal/bug-restored-shard-repeats-changed-message.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeat has credited twice")]
+async fn known_issue_lost_sender_whose_session_is_created_after_the_release_pauses() {
+    let mut fixture = Fixture::start().await;
+    let (survivor, shard_count) = (fixture.copy_shard(1), fixture.backup.cluster.store.get_settings().shard_count);
+    let is_in_shard = |id: &String| SessionId::new(id).unwrap().slot().shard(shard_count) == ShardId(1);
+    let sender = (0..).map(|index| format!("newcomer-{index}")).find(is_in_shard).unwrap();
+    let run_transfer = async |fixture: &mut Fixture| {
+        let body = json!({"statements": [{"sql": "CREATE TABLE items(value)"}]});
+        fixture.send_request("POST", &sender, "transactions", body).await.expect_ok();
+        fixture.sessions.push(sender.clone());
+        fixture.run_transfer("lost", 4, 0).await;
+        fixture.sessions.pop();
+    };
+    run_transfer(&mut fixture).await;
+    fixture.recover_shards([survivor]).await;
+    assert_eq!(list_lost_inputs(&fixture.compare_messages().await), ["lost".to_owned()].into());
+    fixture.release_workflows(&json!({"held_sessions": []})).await;
+    run_transfer(&mut fixture).await;
+    let items = fixture.list_items().await;
+    assert!(items != ["credit lost"; 2], "the repeat has credited twice");
+    assert_eq!(items, ["credit lost"]);
+}
+
+// The switch applies to one thread, so the runtime must have no other.
+#[tokio::test]
+async fn report_calls_no_restored_sender_lost_if_its_messages_do_not_name_it() {
+    let mut fixture = Fixture::start().await;
+    let survivor = fixture.copy_shard(1);
+    set_thread_switch(Switch::NoMessageParents, true);
+    let messages = [("call", 0, "a"), ("start", 0, "b")];
+    fixture.send_relay_messages("relay", &messages).await;
+    wait_until(async || fixture.list_items().await.len() == 2).await;
+    set_thread_switch(Switch::NoMessageParents, false);
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    let sends = report["lost_sends"].as_array().unwrap().iter();
+    let workflows = sends.flat_map(|send| send["started_workflows"].as_array().unwrap());
+    let parents = Value::from_iter(workflows.map(|start| json!([start["parent"]["id"], start["is_parent_restored"]])));
+    assert_eq!(parents, json!([["relay", true], [null, null]]), "{report}");
+}
+
+/// The lost steps have sent `a` within the shard and `b` to another one. Returns the items at the pause of the rerun.
+async fn rerun_shifted_message(rerun: &[(&str, usize, &str)]) -> (Fixture, Vec<String>) {
+    let mut fixture = Fixture::start().await;
+    let survivor = fixture.copy_shard(1);
+    fixture.send_relay_messages("relay", &[("start", 3, "a"), ("start", 0, "b")]).await;
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    fixture.release_workflows(&report).await;
+    fixture.send_relay_messages("relay", rerun).await;
+    assert_eq!(fixture.get_sender_status("relay").await, "paused");
+    let items = fixture.list_items().await;
+    (fixture, items)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn last_message_of_a_rerun_that_omits_a_listed_one_waits_for_the_resume() {
+    let (fixture, items) = rerun_shifted_message(&[("start", 1, "b")]).await;
+    assert_eq!(items, ["credit b"]);
+    fixture.send_request("POST", &fixture.sessions[2], "workflows/relay/resume", json!({})).await.expect_ok();
+    fixture.wait_until_idle().await;
+    assert_eq!(fixture.list_items().await, ["credit b"; 2]);
+}
+
+/// See `journal/bug-restored-sender-shifts-its-message.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the second credit preceded the pause")]
+async fn known_issue_shifted_message_before_a_transaction_waits_for_the_resume() {
+    let (_, items) = rerun_shifted_message(&[("start", 1, "b"), ("post", 2, "done")]).await;
+    assert!(items != ["credit b", "credit b", "done"], "the second credit preceded the pause");
+    assert_eq!(items.iter().filter(|item| *item == "credit b").count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn shard_without_a_settlement_gets_none_while_another_has_an_outdated_one() {
+    let buckets = [(); 2].map(|()| Arc::new(ThrottledStore::new(TestBucket::create(), ThrottleConfig::default())));
+    let record = RestoreRecord { cut_number: 1, stage: SettlementStage::Planned(b"{}".to_vec()) };
+    let [new, outdated] = [0, 1].map(|shard| {
+        let archive = ShardArchive::new(Bucket::new(buckets[usize::from(shard)].clone()), ClusterId(1), ShardId(shard));
+        (archive, 1, record.clone())
+    });
+    write_settlements(std::slice::from_ref(&outdated)).await.unwrap();
+    buckets[1].config_mut(|config| config.wait_put_per_call = Duration::from_secs(3_600));
+    let records = [new, outdated];
+    assert!(!matches!(tokio::time::timeout(Duration::from_secs(1), write_settlements(&records)).await, Ok(Ok(()))));
+    assert_eq!(records[0].0.read_restore_record(1).await.unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survivor_that_missed_the_release_of_its_restored_cluster_is_compared() {
+    let Fixture { backup, sessions } = Fixture::start().await;
+    let backup = backup.restore_app_into_new_cluster(u64::MAX, create_app()).await;
+    let mut fixture = Fixture { backup, sessions };
+    fixture.backup.set_retention(86_400_000).await;
+    fixture.backup.wait_for_backup().await;
+    let survivor = fixture.copy_shard(1);
+    fixture.release_workflows(&json!({"held_sessions": []})).await;
+    fixture.run_transfer("incoming", 0, 2).await;
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    fixture.release_workflows(&report).await;
+    assert_eq!(fixture.list_items().await, ["credit incoming", "debit incoming"], "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

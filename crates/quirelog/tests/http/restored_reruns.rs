@@ -11,6 +11,7 @@ use object_store::ObjectStoreExt;
 use parking_lot::Mutex;
 use quirelog::workflow::{join_all, race};
 use quirelog::{App, Context};
+use quirelog_faults::{Switch, set_thread_switch};
 use quirelog_format::ShardId;
 use quirelog_state::MemoryStorage;
 use rand::rngs::StdRng;
@@ -479,6 +480,28 @@ async fn generation_that_an_earlier_release_has_opened_marks_no_workflow() {
     cluster.bulk.put(path, object.into()).await.unwrap();
     cluster.add_node("server-0", create_app(&fixture.bank), |_| {}).await;
     fixture.backup.api = cluster.api(0);
+
+    for payee in PAYEES {
+        fixture.send_signal("f", payee).await;
+    }
+    let status = fixture.get_workflow("f").await["status"].take();
+    assert_ne!(status, "paused", "the upgrade paused the workflow");
+    assert_eq!(status, "completed");
+}
+
+/// See `journal/bug-upgrade-marks-workflows-of-restored-cluster.md`. The switch applies to one thread.
+#[tokio::test]
+#[should_panic(expected = "the upgrade paused the workflow")]
+async fn known_issue_workflow_that_began_during_a_rollback_after_a_restore_is_not_marked() {
+    let fixture = Fixture::start().await;
+    let checkpoint = fixture.create_checkpoint(RestoreKind::Recovery).await;
+    let mut fixture = fixture.restore(checkpoint, HOUR).await;
+    set_thread_switch(Switch::NoRestoreRecords, true);
+    fixture.start_workflow("f", "fan_out", json!([true, false])).await;
+    fixture.backup.cluster.crash_node(0);
+    set_thread_switch(Switch::NoRestoreRecords, false);
+    fixture.backup.cluster.add_node("server-0", create_app(&fixture.bank), |_| {}).await;
+    fixture.backup.api = fixture.backup.cluster.api(0);
 
     for payee in PAYEES {
         fixture.send_signal("f", payee).await;

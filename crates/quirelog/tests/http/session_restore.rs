@@ -432,6 +432,20 @@ async fn redelivered_signal_precedes_a_timeout_that_has_passed_since() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn undo_of_a_restore_needs_no_decision_after_the_earlier_run_has_been_pruned() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.backup.wait_for_backup().await;
+    fixture.advance_clock(HOUR_MS + HOUR_MS / 2);
+    let sql = "SELECT count(*) = 1 AND max(journal_key > key AND status = 'waiting') FROM _quirelog_workflows";
+    wait_until(async || fixture.backup.api.query_value("a", sql).await == 1).await;
+    let replaced_lsn = fixture.restore(lsn).await["replaced_lsn"].as_u64().unwrap();
+    fixture.restore(replaced_lsn).await;
+    assert_eq!(fixture.get_undone_work().await, Value::Null);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn schedule_repeats_its_undone_runs_and_a_restore_of_the_replaced_state_needs_no_decision() {
     let fixture = Fixture::start().await;
     fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
@@ -589,7 +603,7 @@ async fn restore_that_loses_the_signals_of_an_earlier_run_is_refused_and_its_und
     fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
     fixture.send_item("1").await;
     let lsn = fixture.get_lsn().await;
-    fixture.send_item("2").await;
+    fixture.backup.run_in_gap(fixture.send_item("2")).await;
     fixture.send_item("3").await;
     let reply = fixture.restore_with_loss(lsn, "1 signals cannot be delivered again").await;
     assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
@@ -758,6 +772,34 @@ async fn repeated_send_whose_workflow_was_pruned_is_paused_in_its_target() {
             send_item("new").await.expect_ok();
             wait_until(async || fixture.list_items("b").await == "credit,new").await;
         }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn send_after_the_import_of_an_old_export_is_paused_in_its_target_only_if_the_source_has_continued() {
+    for has_source_continued in [true, false] {
+        let fixture = Fixture::start_with_short_retention().await;
+        let api = &fixture.backup.api;
+        fixture.start_workflow("a", "sender", "announce", json!(false), "waiting").await;
+        let send_item = async || api.post("/v1/sessions/a/workflows/sender/signals/item", json!("credit")).await;
+        let file = export_session(api, "a").await;
+        if has_source_continued {
+            send_item().await.expect_ok();
+            wait_until(async || fixture.list_items("b").await == "credit").await;
+            fixture.wait_for_empty_outbox().await;
+            fixture.prune_target().await;
+        } else {
+            fixture.advance_clock(2 * HOUR_MS);
+        }
+        fixture.backup.delete_session().await;
+        import_session(api, "a", KEEP, file).await.expect_ok();
+        fixture.release(json!({})).await.expect_ok();
+        send_item().await.expect_ok();
+        let count_sql = "SELECT count(*) FROM _quirelog_workflows WHERE id NOT NULL";
+        wait_until(async || api.query("b", count_sql).await.json()["results"][0]["rows"][0][0] == 1).await;
+        let workflows = fixture.list_target_workflows().await;
+        let expected_status = if has_source_continued { "paused" } else { "completed" };
+        assert_eq!([&workflows[0]["status"], &fixture.list_items("b").await], [expected_status, "credit"]);
     }
 }
 
@@ -937,7 +979,7 @@ async fn signal_that_was_consumed_after_the_deadline_still_precedes_its_timeout(
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn lost_signal_of_an_earlier_run_refuses_the_restore_and_then_its_key() {
+async fn signal_of_an_earlier_run_that_the_backup_lacks_refuses_the_restore_and_then_its_key() {
     let signal = json!({"id": "collector", "name": "item", "payload": "2"});
     for (route, body, expected_detail) in [
         ("transactions", json!({"statements": [], "workflows": {"signal": [signal]}}), "undone transactions sent them"),
@@ -949,30 +991,73 @@ async fn lost_signal_of_an_earlier_run_refuses_the_restore_and_then_its_key() {
         fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
         fixture.send_item("1").await;
         let lsn = fixture.get_lsn().await;
-        send_signal().await.expect_ok();
-        fixture.wait_for_items("1,2").await;
-        fixture.wait_for_status("a", "collector", "waiting").await;
+        let consume_signal = async {
+            send_signal().await.expect_ok();
+            fixture.wait_for_items("1,2").await;
+            fixture.wait_for_status("a", "collector", "waiting").await;
+        };
+        fixture.backup.run_in_gap(consume_signal).await;
         fixture.restore_with_loss(lsn, expected_detail).await;
         send_signal().await.expect_error(409, "idempotency_conflict");
     }
 }
 
-/// See `journal/bug-session-restore-loses-signals-of-earlier-runs.md`.
+/// Each character of a pattern is the sender of one signal: a client, a transaction or a workflow.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the signal of the earlier run was not delivered again")]
-async fn known_issue_signal_of_an_earlier_run_is_delivered_again() {
+async fn signals_of_earlier_runs_are_delivered_again_in_their_order() {
+    for (kept_pattern, undone_pattern) in [("c", "c"), ("c", "t"), ("ct", "ctwttc"), ("ctw", "tcwtt")] {
+        let fixture = Fixture::start().await;
+        let list_items = |count| Vec::from_iter((1..=count).map(|item: usize| (item % 4).to_string())).join(",");
+        fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+        let (pattern, mut lsn) = (format!("{kept_pattern}{undone_pattern}"), 0);
+        for (count, sender) in (1..).zip(pattern.chars()) {
+            let item = json!((count % 4).to_string());
+            match sender {
+                'c' => {
+                    fixture.backup.api.post("/v1/sessions/a/workflows/collector/signals/item", item).await.expect_ok();
+                }
+                'w' => fixture.start_workflow("b", &format!("forward-{count}"), "forward", item, "completed").await,
+                _ => {
+                    let signal = json!({"id": "collector", "name": "item", "payload": item});
+                    let body = json!({"statements": [], "workflows": {"signal": [signal]}});
+                    fixture.backup.api.post("/v1/sessions/a/transactions", body).await.expect_ok();
+                }
+            }
+            fixture.wait_for_items(&list_items(count)).await;
+            fixture.wait_for_status("a", "collector", "waiting").await;
+            if count == kept_pattern.len() {
+                lsn = fixture.get_lsn().await;
+            }
+        }
+        fixture.restore(lsn).await;
+        assert_eq!(fixture.get_undone_work().await["signal_count"], undone_pattern.len(), "{pattern}");
+        fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+        fixture.wait_for_status("a", "collector", "paused").await;
+        fixture.backup.api.send("POST", "/v1/sessions/a/workflows/collector/resume", None, "").await.expect_ok();
+        fixture.send_signal("collector", "item", json!("end")).await;
+        wait_until(async || fixture.list_items("a").await.as_str().unwrap().ends_with("end")).await;
+        assert_eq!(fixture.list_items("a").await, format!("{},end", list_items(pattern.len())));
+    }
+}
+
+// The switch applies to one thread, so the runtime must have no other.
+#[tokio::test]
+async fn signal_that_a_transaction_of_the_previous_release_has_sent_to_an_earlier_run_is_delivered_again() {
     let fixture = Fixture::start().await;
     fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
     fixture.send_item("1").await;
     let lsn = fixture.get_lsn().await;
-    fixture.send_item("2").await;
-    fixture.backup.api.post(RESTORE_PATH, json!({"lsn": lsn, "accept_unlisted": true})).await.expect_ok();
-    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
-    fixture.wait_for_status("a", "collector", "paused").await;
-    fixture.backup.api.send("POST", "/v1/sessions/a/workflows/collector/resume", None, "").await.expect_ok();
-    fixture.send_signal("collector", "item", json!("3")).await;
-    wait_until(async || fixture.list_items("a").await.as_str().unwrap().ends_with('3')).await;
-    assert_eq!(fixture.list_items("a").await, "1,2,3", "the signal of the earlier run was not delivered again");
+    let body =
+        json!({"statements": [], "workflows": {"signal": [{"id": "collector", "name": "item", "payload": "2"}]}});
+    set_thread_switch(Switch::NoRestoreRecords, true);
+    fixture.backup.api.post("/v1/sessions/a/transactions", body).await.expect_ok();
+    set_thread_switch(Switch::NoRestoreRecords, false);
+    let rows_sql = "SELECT count(*) FROM _quirelog_workflow_senders WHERE origin GLOB 'signalled:?*'";
+    assert_eq!(fixture.backup.api.query_value("a", rows_sql).await, 0);
+    fixture.wait_for_items("1,2").await;
+    fixture.wait_for_status("a", "collector", "waiting").await;
+    fixture.restore(lsn).await;
+    assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -46,7 +46,7 @@ pub async fn deliver_messages(runtime: &Arc<Runtime>, session: &Arc<Session>, ta
             }
             let due_calls = calls::list_due_calls(db, target, step.now_ms())?;
             let mut batch = outbox::read_batch(db, target)?;
-            lost_steps::mark_batch(step, &mut batch)?;
+            lost_steps::mark_batch(step, &mut batch, convert_to_ms(runtime.engine.config.limits.retention))?;
             Ok(Some((batch, due_calls)))
         });
         let (work, gate) = session.run_workflow_transaction(read).await?.split();
@@ -234,7 +234,7 @@ async fn apply_messages(
                 }
             }
             apply_redelivery(step, batch)?;
-            undone::record_lost_starts(step.get_engine_connection(), &batch.lost_starts)?;
+            undone::record_lost_starts(step, &batch.lost_starts, retention_ms)?;
             tables::update_summary(step)?;
         }
         wake_guard.tasks = tasks;
@@ -308,7 +308,7 @@ fn apply_message(
             }
             Ok(task)
         }
-        Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms } => {
+        Message::Reply { workflow_key, callee_id, outcome, is_tracked, call_created_at_ms, .. } => {
             let is_awaited = !is_tracked || calls::delete_call(db, *workflow_key, callee_id, *call_created_at_ms)?;
             if is_awaited { store_reply(db, *workflow_key, callee_id, outcome, now_ms) } else { Ok(None) }
         }

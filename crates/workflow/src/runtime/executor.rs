@@ -34,6 +34,7 @@ use crate::restore_check::{Identity, RestoreCheck, is_identity_pause};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
 use crate::tables::lifecycle::Cancellation;
+use crate::tables::signals;
 use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
 use crate::tables::{backoffs, journal, ordering};
 use crate::time::convert_to_ms;
@@ -244,6 +245,10 @@ impl Executor<'_> {
         }
         if let Some(exit) = operations.exit.take() {
             let check = if matches!(exit, Exit::Returned(_)) { self.unrepeated_messages.check_end() } else { Ok(()) };
+            if check.is_err() {
+                // They may replace the listed message. A resume records them again.
+                self.writer.discard_buffered_messages();
+            }
             return Action::Exit(check.map_or_else(Exit::Paused, |()| exit));
         }
         // One index stays free for a cancellation.
@@ -631,6 +636,9 @@ impl Executor<'_> {
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
                     self.unrepeated_messages.keep_listed_rows(db, row.key)?;
+                    if self.runtime.engine.get_cluster_version() >= signals::FIRST_RECORDING_VERSION {
+                        signals::record_complete_rows(db, transaction.step.lsn())?;
+                    }
                     next_mark.iter().try_for_each(|mark| mark.write_row(db, row.key))?;
                     transaction.tasks.push(Task::Execute(row.key));
                 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
+use quirelog_faults::{Switch, has_switch};
 use quirelog_format::SessionId;
 use quirelog_workflow_protocol::{AttemptPolicy, MessageRequest, Timer};
 use rustc_hash::FxHashMap;
@@ -165,7 +166,7 @@ impl<'a> Recorder<'a> {
         let binding = self.checked_targets.remove(&id).unwrap_or(Ok(Binding::Unresolved))?;
         let input = std::mem::take(&mut request.input);
         let workflow_id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &input);
-        let parent = Some(WorkflowParent {
+        let parent = (!has_switch(Switch::NoMessageParents)).then(|| WorkflowParent {
             session: self.session.id().to_string(),
             id: Some(self.identity.workflow_id.clone()),
         });
@@ -195,7 +196,10 @@ impl<'a> Recorder<'a> {
         let payload = std::mem::take(&mut request.input);
         let arguments = format_signal_arguments(workflow_id, &payload);
         let id = self.message_seed.derive_callee_id(self.session.id(), step, &target, &arguments);
-        let sender = Caller::new(self.session.id().clone(), self.workflow_key, None);
+        let sender = Caller {
+            workflow_id: Some(self.identity.workflow_id.clone()),
+            ..Caller::new(self.session.id().clone(), self.workflow_key, None)
+        };
         let (workflow_id, name) = (workflow_id.to_owned(), step.name.to_string());
         let message = Message::Signal(Signal {
             id: id.clone(),

@@ -105,6 +105,11 @@ impl<'a> Writer<'a> {
         self.buffer.push((entry, self.last_entry_time_ms, outgoing));
     }
 
+    /// Drops the buffer from its first message on. The run must end with the next write, since it has had those entries.
+    pub fn discard_buffered_messages(&mut self) {
+        self.buffer.truncate(self.buffer.iter().take_while(|(_, _, outgoing)| outgoing.is_none()).count());
+    }
+
     pub fn is_buffer_full(&self) -> bool {
         self.buffer.len() >= MAX_BUFFERED_ENTRY_COUNT
             || self.buffered_bytes >= MAX_BUFFERED_BYTES

@@ -15,6 +15,7 @@ mod planning;
 mod redelivery;
 mod release;
 mod state_reader;
+mod surviving_sequences;
 mod visitors;
 
 use std::collections::BTreeMap;
@@ -23,6 +24,7 @@ use quirelog_engine::error::{Error, Result};
 use quirelog_format::{SessionId, ShardId};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::state_reader::query_archived_state;
 use crate::WorkflowParent;
 use crate::message::MessageBatch;
 
@@ -44,7 +46,7 @@ pub struct Settlement {
 /// Messages that a lost step sent, and that took effect in one step of `target`.
 #[derive(Serialize)]
 pub struct LostSend {
-    /// `None` if no restored session has the origin of the messages, and none of them has started a workflow.
+    /// `None` if no restored session has the origin of the messages, and none of them is a start or a signal.
     pub sender: Option<SessionId>,
     pub target: SessionId,
     pub target_lsn: u64,
@@ -60,8 +62,11 @@ pub struct StartedWorkflow {
     pub input: String,
     pub parent: Option<WorkflowParent>,
     /// Whether `parent` is in its restored session, or is started by a message that the release delivers again. Only such a
-    /// workflow repeats the message under the same id.
-    pub is_parent_restored: bool,
+    /// workflow repeats the message under the same id. `None` if the message does not tell, as those of release 0.3.0.
+    pub is_parent_restored: Option<bool>,
+    /// The key of `parent`, if that has called the workflow.
+    #[serde(skip)]
+    pub(crate) caller_key: Option<i64>,
 }
 
 /// A reply or a signal that a workflow of the target has received.
@@ -73,8 +78,10 @@ pub struct InboxMessage {
     /// The JSON of the payload, the output or the error.
     pub value: String,
     pub is_error: bool,
-    /// The id of the workflow that has sent the signal, if its restored session has it.
+    /// The id of the workflow that has sent the signal. For a signal of release 0.4.0, only if its restored session has it.
     pub sent_by: Option<String>,
+    /// As `StartedWorkflow::is_parent_restored`, for `sent_by`.
+    pub is_sender_restored: Option<bool>,
     #[serde(skip)]
     pub(crate) receipt: Option<SignalReceipt>,
 }
@@ -82,6 +89,7 @@ pub struct InboxMessage {
 /// What the reply to a signal shows of its sender.
 pub(crate) struct SignalReceipt {
     pub signal_id: String,
+    pub session: String,
     pub workflow_key: i64,
 }
 
@@ -103,6 +111,9 @@ struct SessionRepair {
     /// Whether the release continues if the session is damaged. The report then says so, and lists all messages of `batches`.
     #[serde(default)]
     is_skippable: bool,
+    /// Whether a release has failed for the session's damage, which the comparison need not meet.
+    #[serde(default)]
+    is_damaged: bool,
     /// Each has its `redelivery`. Those of one origin are in order.
     batches: Vec<MessageBatch>,
 }

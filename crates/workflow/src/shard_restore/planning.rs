@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use quirelog_backup::{SessionStates, SettlementStates, StateRange};
 use quirelog_engine::error::Result;
-use quirelog_format::{SessionId, SessionUid, ShardId};
+use quirelog_format::{SessionId, SessionUid, ShardId, get_generation, skip_to_next_generation};
 use quirelog_pages::ImageVerifier;
 
 use super::redelivery::{Queue, build_batches, list_started_ids};
 use super::state_reader::StateReader;
+use super::surviving_sequences::SurvivingSequences;
 use super::visitors::{ArrivalSearch, OtherSession, RestoredSession, RestoredShards, SentMessages};
-use super::{LostTarget, Repairs, Settlement, StartedWorkflow, decode_repairs};
+use super::{LostSend, LostTarget, Repairs, Settlement, StartedWorkflow, decode_repairs};
 use crate::message::{
-    Binding, LostStart, MAX_PAYLOAD_BYTES, Message, MessageBatch, Redelivery, format_signal_arguments,
+    Binding, LostStart, MAX_PAYLOAD_BYTES, Message, MessageBatch, OutboxPosition, Redelivery, format_signal_arguments,
 };
 use crate::tables::outbox::MAX_BATCH_MESSAGE_COUNT;
-use crate::tables::traffic::Positions;
 
 type RestoredSessions = BTreeMap<SessionId, (SessionUid, RestoredSession)>;
 type OtherSessions = BTreeMap<SessionUid, (SessionId, OtherSession)>;
@@ -41,6 +41,28 @@ fn list_senders<'a>(
         senders.extend(traffic.origin.iter().map(|origin| (origin.as_str(), (id, traffic.sent[origin]))));
     }
     senders
+}
+
+/// The sequence numbers of each origin of the restored shards' sessions. The surviving states can span several generations.
+fn list_surviving_sequences<'a>(
+    restored_shards: &RestoredShards,
+    restored: &'a RestoredSessions,
+    others: &'a OtherSessions,
+) -> BTreeMap<&'a str, SurvivingSequences> {
+    let mut sequences_by_origin = BTreeMap::new();
+    for (id, session) in others.values().filter(|(id, _)| restored_shards.contains_session(id)) {
+        let generation = restored_shards.get_first_lost_generation(id);
+        for (origin, sequences) in &session.own_sequences {
+            let sequences = sequences_by_origin.entry(origin.as_str()).or_insert_with(|| sequences.clone());
+            sequences.raise_settled_sequence((0..generation).fold(0, |start, _| skip_to_next_generation(start)) as i64);
+        }
+    }
+    for (_, RestoredSession { traffic, .. }) in restored.values() {
+        if let Some(origin) = &traffic.origin {
+            sequences_by_origin.entry(origin.as_str()).or_default().add_state(traffic.sent[origin]);
+        }
+    }
+    sequences_by_origin
 }
 
 /// Removes the messages from `others`, and returns them by target.
@@ -99,14 +121,15 @@ impl Settlement {
     /// `shards` are those of `restored_states`. `earlier_plans` are the results of `encode_repairs` that an earlier run has stored
     /// for their present generations.
     pub async fn plan(
-        SettlementStates { restored: restored_states, later: later_states }: SettlementStates,
+        SettlementStates { restored: restored_states, later: later_states, first_lost_generations }: SettlementStates,
         earlier_plans: &[Vec<u8>],
         verifier: ImageVerifier,
         shards: Vec<ShardId>,
         shard_count: u16,
     ) -> Result<Self> {
         let (reader, mut settlement) = (StateReader::new(verifier), Self::default());
-        let (restored_shards, mut others) = (Arc::new(RestoredShards { shards, shard_count }), OtherSessions::new());
+        let restored_shards = Arc::new(RestoredShards { shards, shard_count, first_lost_generations });
+        let mut others = OtherSessions::new();
         for states in &later_states {
             settlement.unchecked.extend_from_slice(&states.problems);
             let create_visitor = |_: &_| OtherSession::new(restored_shards.clone());
@@ -123,9 +146,16 @@ impl Settlement {
         }
         settlement.add_lost_sends(&reader, later_states, &restored_shards, &restored, &others).await?;
         let mut earlier_repairs = Repairs::new();
-        // What this run cannot read may have been purged or have expired since an earlier one.
-        for bytes in earlier_plans.iter().filter(|_| !settlement.unchecked.is_empty()) {
+        for bytes in earlier_plans {
             earlier_repairs.extend(decode_repairs(bytes)?);
+        }
+        for (id, _) in earlier_repairs.iter().filter(|(_, repair)| repair.is_damaged) {
+            restored.entry(id.clone()).and_modify(|(_, session)| session.is_readable = false);
+            settlement.repairs.entry(id.clone()).or_default().is_damaged = true;
+        }
+        // What this run cannot read may have been purged or have expired since an earlier one.
+        if settlement.unchecked.is_empty() {
+            earlier_repairs.clear();
         }
         add_earlier_messages(&mut queues_by_target, &earlier_repairs, &restored);
         settlement.mark_restored_parents(&reader, restored_states, &restored, &queues_by_target).await?;
@@ -155,15 +185,19 @@ impl Settlement {
         others: &OtherSessions,
     ) -> Result<()> {
         let senders = list_senders(restored, others);
-        let mut unexplained_origins = BTreeMap::<SessionUid, Positions>::new();
+        let sequences_by_origin = list_surviving_sequences(restored_shards, restored, others);
+        let mut unexplained_origins = BTreeMap::<SessionUid, BTreeMap<_, _>>::new();
         for (uid, (_, session)) in others {
             for (origin, &sequence) in &session.traffic.received {
                 let first_sequence =
                     session.first_received.as_ref().and_then(|positions| positions.get(origin).copied());
-                let sent_sequence = senders.get(origin.as_str()).map(|(_, sequence)| *sequence);
+                let sequences = sequences_by_origin.get(origin.as_str());
+                let sent_sequence = (sequences.map(SurvivingSequences::find_last_contiguous))
+                    .or(senders.get(origin.as_str()).map(|(_, sequence)| *sequence));
                 let known_sequence = first_sequence.max(sent_sequence).unwrap_or(0);
                 if sequence > known_sequence {
-                    unexplained_origins.entry(*uid).or_default().insert(origin.clone(), known_sequence);
+                    let position = (known_sequence, sequences.cloned().unwrap_or_default());
+                    unexplained_origins.entry(*uid).or_default().insert(origin.clone(), position);
                 }
             }
         }
@@ -174,25 +208,33 @@ impl Settlement {
             let searches = reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await?;
             arrivals.extend(searches.into_values().flat_map(|(_, search)| search.arrivals));
         }
-        // A lost step may have created an origin. The workflows that its messages have started name their parent's session.
-        let mut sessions_by_origin = BTreeMap::new();
-        for (origin, send) in &arrivals {
+        // A lost step may have created an origin. Its starts name their parent's session, and so do the receipts of its signals.
+        let mut sessions_by_origin = BTreeMap::<_, Vec<_>>::new();
+        for (OutboxPosition { origin, .. }, send) in &arrivals {
+            let sessions = sessions_by_origin
+                .entry(origin.clone())
+                .or_insert_with(|| Vec::from_iter(senders.get(origin.as_str()).map(|(id, _)| (*id).clone())));
             let parents = send.started_workflows.iter().filter_map(|workflow| workflow.parent.as_ref());
-            let parent_sessions = parents.filter_map(|parent| SessionId::new(&parent.session).ok());
-            let mut sessions =
-                senders.get(origin.as_str()).map(|(id, _)| (*id).clone()).into_iter().chain(parent_sessions);
-            if let Some(session) = sessions.find(|session| restored_shards.contains_session(session)) {
-                sessions_by_origin.insert(origin.clone(), session);
-            }
+            let receipts = send.inbox_messages.iter().filter_map(|message| message.receipt.as_ref());
+            let ids = parents.map(|parent| &parent.session).chain(receipts.map(|receipt| &receipt.session));
+            sessions.extend(ids.filter_map(|id| SessionId::new(id).ok()));
+            sessions.dedup();
         }
-        for (origin, mut send) in arrivals {
-            send.sender = sessions_by_origin.get(&origin).cloned();
-            self.lost_sends.push(send);
+        for (OutboxPosition { origin, sequence }, mut send) in arrivals {
+            let sessions = &sessions_by_origin[&origin];
+            // The interval can start before a loss that an earlier release has settled.
+            let is_settled =
+                |session| get_generation(sequence as u64) < restored_shards.get_first_lost_generation(session);
+            if sessions.is_empty() || !sessions.iter().all(is_settled) {
+                send.sender = sessions.iter().find(|session| restored_shards.contains_session(session)).cloned();
+                self.lost_sends.push(send);
+            }
         }
         Ok(())
     }
 
-    /// Sets `is_parent_restored` of each workflow in `lost_sends`, and `sent_by` of each signal.
+    /// Finds out whether the sending workflow of each start and signal in `lost_sends` is restored. It looks up by key those that
+    /// an earlier release has not named.
     async fn mark_restored_parents(
         &mut self,
         reader: &StateReader,
@@ -205,8 +247,10 @@ impl Settlement {
         for send in &self.lost_sends {
             let Some((uid, _)) = send.sender.as_ref().and_then(|sender| restored.get(sender)) else { continue };
             let ids = send.started_workflows.iter().filter_map(|workflow| workflow.parent.as_ref()?.id.clone());
-            parent_ids_by_uid.entry(*uid).or_default().extend(ids);
+            let sender_ids = send.inbox_messages.iter().filter_map(|message| message.sent_by.clone());
+            parent_ids_by_uid.entry(*uid).or_default().extend(ids.chain(sender_ids));
             let keys = send.inbox_messages.iter().filter_map(|message| Some(message.receipt.as_ref()?.workflow_key));
+            let keys = keys.chain(send.started_workflows.iter().filter_map(|workflow| workflow.caller_key));
             workflow_ids_by_uid.entry(*uid).or_default().extend(keys.map(|key| (key, None)));
         }
         let list_queued_ids = |(target, queues): (&SessionId, &Vec<Queue>)| (target.clone(), list_started_ids(queues));
@@ -219,20 +263,25 @@ impl Settlement {
                 ..RestoredSession::default()
             };
             for (uid, (id, session)) in reader.visit_sessions(&states, create_visitor, &mut self.unchecked).await? {
-                restored_ids.entry(id).or_default().extend(&parent_ids_by_uid[&uid] - &session.absent_workflow_ids);
+                let ids = restored_ids.entry(id).or_default();
+                ids.extend(&parent_ids_by_uid[&uid] - &session.absent_workflow_ids);
+                ids.extend(session.ids_by_key.values().flatten().cloned());
                 workflow_ids_by_uid.insert(uid, session.ids_by_key);
             }
         }
         for send in &mut self.lost_sends {
             let ids_by_key = send.sender.as_ref().and_then(|sender| workflow_ids_by_uid.get(&restored.get(sender)?.0));
+            let find_id = |key| ids_by_key?.get(&key)?.clone();
+            let ids = send.sender.as_ref().and_then(|sender| restored_ids.get(sender));
+            let is_restored = |id: &String| ids.is_some_and(|ids| ids.contains(id));
             for message in &mut send.inbox_messages {
-                message.sent_by =
-                    message.receipt.as_ref().and_then(|receipt| ids_by_key?.get(&receipt.workflow_key)?.clone());
+                message.sent_by = message.sent_by.take().or_else(|| find_id(message.receipt.as_ref()?.workflow_key));
+                message.is_sender_restored = message.sent_by.as_ref().map(is_restored);
             }
-            let Some(ids) = send.sender.as_ref().and_then(|sender| restored_ids.get(sender)) else { continue };
             for workflow in &mut send.started_workflows {
-                let parent_id = workflow.parent.as_ref().and_then(|parent| parent.id.as_ref());
-                workflow.is_parent_restored = parent_id.is_some_and(|id| ids.contains(id));
+                let Some(parent) = &mut workflow.parent else { continue };
+                parent.id = parent.id.take().or_else(|| find_id(workflow.caller_key?));
+                workflow.is_parent_restored = parent.id.as_ref().map(is_restored);
             }
         }
         Ok(())
@@ -274,14 +323,12 @@ impl Settlement {
         }
     }
 
-    /// Tells each restored sender what it has sent, so that it pauses before a changed message. Call it after `add_redeliveries`,
+    /// Tells each sender what it has sent, so that it pauses before a changed message. Call it after `add_redeliveries`,
     /// whose messages may start that sender.
     fn add_lost_starts(&mut self, earlier_repairs: &Repairs) {
         let mut starts_by_sender = BTreeMap::<_, Vec<_>>::new();
         for (sender, send) in self.lost_sends.iter().filter_map(|send| Some((send.sender.as_ref()?, send))) {
-            for StartedWorkflow { id, name, input, parent, .. } in
-                send.started_workflows.iter().filter(|workflow| workflow.is_parent_restored)
-            {
+            for StartedWorkflow { id, name, input, parent, .. } in &send.started_workflows {
                 let parent_id = parent.as_ref().and_then(|parent| parent.id.clone());
                 let start = parent_id.map(|parent_id| LostStart {
                     parent_id,
@@ -349,10 +396,15 @@ impl Settlement {
         self.held_sessions = held_ids.into_iter().collect();
     }
 
-    /// Lets the release pass the unreadable sessions, except the known senders of lost messages: without its hold, such a session
+    /// Lets the release pass the unreadable sessions, except the known senders of lost starts and signals: without its hold, such a session
     /// could send them again once it is repaired.
     fn mark_skippable_repairs(&mut self, restored: &RestoredSessions) {
-        let senders = BTreeSet::from_iter(self.lost_sends.iter().filter_map(|send| send.sender.as_ref()));
+        let has_start_or_signal = |send: &&LostSend| {
+            !send.started_workflows.is_empty()
+                || send.inbox_messages.iter().any(|message| message.name.starts_with("signal:"))
+        };
+        let sends = self.lost_sends.iter().filter(has_start_or_signal);
+        let senders = BTreeSet::from_iter(sends.filter_map(|send| send.sender.as_ref()));
         for (id, repair) in &mut self.repairs {
             let is_sender = senders.contains(id) || repair.batches.iter().any(|batch| !batch.lost_starts.is_empty());
             repair.is_skippable = !is_sender && restored.get(id).is_some_and(|(_, session)| !session.is_readable);
@@ -380,7 +432,7 @@ mod tests {
             sent: [(origin.to_owned(), sequence), ("o".to_owned(), sequence)].into(),
             ..Traffic::default()
         };
-        let mut other = OtherSession::new(Arc::new(RestoredShards { shards: Vec::new(), shard_count: 2 }));
+        let mut other = OtherSession::new(Arc::new(RestoredShards::default()));
         other.traffic = create_traffic(if restored_origin == "o" { "copy" } else { "o" }, 7);
         let others = [(SessionUid(1), (SessionId::new("other").unwrap(), other))].into();
         let session = RestoredSession { traffic: create_traffic(restored_origin, 3), ..RestoredSession::default() };

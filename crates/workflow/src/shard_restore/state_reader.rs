@@ -45,14 +45,24 @@ impl OpenRange {
     }
 
     pub fn query_state<T>(&self, lsn: u64, query: impl FnOnce(&Connection) -> Result<T>) -> Result<T> {
-        let source = self.history.open_state(Lsn(lsn));
-        let result = self.database.read(source, &Limits::default(), |reader| query(reader.get_engine_connection()));
-        result.map_err(|error| match (error, self.history.take_error()) {
-            (_, Some(cause)) => cause.into(),
-            (quirelog_sqlite::Error::Body(error), None) => error,
-            (error, None) => Error::internal(format!("cannot read LSN {lsn}: {error}")),
-        })
+        query_archived_state(&self.database, &self.history, lsn, query)
     }
+}
+
+/// It blocks. `history` must have `lsn`.
+pub fn query_archived_state<T>(
+    database: &Database,
+    history: &Arc<ImageHistory>,
+    lsn: u64,
+    query: impl FnOnce(&Connection) -> Result<T>,
+) -> Result<T> {
+    let source = history.open_state(Lsn(lsn));
+    let result = database.read(source, &Limits::default(), |reader| query(reader.get_engine_connection()));
+    result.map_err(|error| match (error, history.take_error()) {
+        (_, Some(cause)) => cause.into(),
+        (quirelog_sqlite::Error::Body(error), None) => error,
+        (error, None) => Error::internal(format!("cannot read LSN {lsn}: {error}")),
+    })
 }
 
 impl StateReader {

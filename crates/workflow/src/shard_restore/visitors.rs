@@ -8,12 +8,16 @@ use quirelog_format::{SessionId, ShardId};
 
 use super::LostSend;
 use super::state_reader::{OpenRange, SessionVisitor};
-use crate::message::{Message, MessageBatch};
+use super::surviving_sequences::SurvivingSequences;
+use crate::message::{Message, MessageBatch, OutboxPosition};
 use crate::tables::traffic::{self, LastKeys, Positions, Traffic};
 
+#[derive(Default)]
 pub struct RestoredShards {
     pub shards: Vec<ShardId>,
     pub shard_count: u16,
+    /// That of `SettlementStates`.
+    pub first_lost_generations: BTreeMap<ShardId, u64>,
 }
 
 /// Reads a restored session.
@@ -36,6 +40,8 @@ pub struct OtherSession {
     pub first_received: Option<Positions>,
     /// The highest positions of all states.
     pub traffic: Traffic,
+    /// For each origin under which it has enqueued in those states.
+    pub own_sequences: BTreeMap<String, SurvivingSequences>,
     /// The messages for the restored shards, by target and origin.
     pub outboxes: BTreeMap<(SessionId, String), SentMessages>,
 }
@@ -52,11 +58,11 @@ pub struct SentMessages {
 
 /// Finds the steps of a session that received messages of lost steps.
 pub struct ArrivalSearch {
-    /// For each origin in question, the last message that is accounted for.
-    positions: Positions,
+    /// For each origin in question, the last message that is accounted for, and the later ones that have survived.
+    positions: BTreeMap<String, (i64, SurvivingSequences)>,
     last_keys: LastKeys,
-    /// Each such step with its origin. The caller sets `sender`.
-    pub arrivals: Vec<(String, LostSend)>,
+    /// Each such step with the position of its last message. The caller sets `sender`.
+    pub arrivals: Vec<(OutboxPosition, LostSend)>,
 }
 
 impl SentMessages {
@@ -95,11 +101,16 @@ impl RestoredShards {
     pub fn contains_session(&self, session: &SessionId) -> bool {
         self.shards.contains(&session.slot().shard(self.shard_count))
     }
+
+    pub fn get_first_lost_generation(&self, session: &SessionId) -> u64 {
+        self.first_lost_generations.get(&session.slot().shard(self.shard_count)).copied().unwrap_or(0)
+    }
 }
 
 impl OtherSession {
     pub fn new(restored_shards: Arc<RestoredShards>) -> Self {
-        Self { restored_shards, first_received: None, traffic: Traffic::default(), outboxes: BTreeMap::new() }
+        let (first_received, traffic, own_sequences, outboxes) = Default::default();
+        Self { restored_shards, first_received, traffic, own_sequences, outboxes }
     }
 
     fn read_outbox(&mut self, range: &OpenRange, lsn: u64) -> Result<()> {
@@ -125,6 +136,11 @@ impl SessionVisitor for OtherSession {
         let last = range.query_state(last_lsn, traffic::read_traffic)?;
         // The last state also shows which of the earlier ranges' messages are still pending.
         let lsns = if first.has_outbox_rows || first.sent != last.sent { first_lsn } else { last_lsn }..=last_lsn;
+        for Traffic { origin, sent, .. } in [&first, &last] {
+            let Some(origin) = origin else { continue };
+            let sequences = self.own_sequences.entry(origin.clone()).or_default();
+            sequences.add_state(sent[origin]);
+        }
         self.first_received.get_or_insert(first.received);
         raise_positions(&mut self.traffic.sent, first.sent);
         raise_positions(&mut self.traffic.sent, last.sent);
@@ -140,7 +156,7 @@ impl SessionVisitor for OtherSession {
 }
 
 impl ArrivalSearch {
-    pub fn new(positions: Positions) -> Self {
+    pub fn new(positions: BTreeMap<String, (i64, SurvivingSequences)>) -> Self {
         Self { positions, last_keys: LastKeys::default(), arrivals: Vec::new() }
     }
 }
@@ -149,9 +165,9 @@ impl SessionVisitor for ArrivalSearch {
     fn visit_range(&mut self, range: &OpenRange) -> Result<()> {
         range.get_lsns().try_for_each(|lsn| {
             range.query_state(lsn, |db| {
-                for (origin, position) in &mut self.positions {
+                for (origin, (position, surviving_sequences)) in &mut self.positions {
                     let sequence = traffic::read_position(db, origin)?;
-                    if sequence > *position {
+                    if sequence > *position && surviving_sequences.is_lost(sequence) {
                         *position = sequence;
                         let send = LostSend {
                             sender: None,
@@ -160,7 +176,7 @@ impl SessionVisitor for ArrivalSearch {
                             started_workflows: traffic::list_workflows_after(db, self.last_keys)?,
                             inbox_messages: traffic::list_inbox_messages_after(db, self.last_keys)?,
                         };
-                        self.arrivals.push((origin.clone(), send));
+                        self.arrivals.push((OutboxPosition { origin: origin.clone(), sequence }, send));
                     }
                 }
                 self.last_keys = traffic::read_last_keys(db)?;

@@ -6,7 +6,7 @@ use quirelog_faults::{Switch, has_switch};
 use rusqlite::{Connection, OptionalExtension, Params};
 
 use super::journal::{Journal, JournalVersion};
-use super::undone::{RepeatedMessages, UnrepeatedMessages};
+use super::undone::{self, RepeatedMessages, UnrepeatedMessages};
 use super::{
     Json, Millis, build_corruption_error, calls, deadlines, execute, import_marks, inbox, journal, lineage, lost_steps,
     outbox, progress, query_page, query_value, schema,
@@ -310,6 +310,9 @@ fn insert_row(
     )?;
     execute(db, "INSERT INTO _quirelog_workflow_inputs VALUES (?1, ?2)", (key, input))?;
     lineage::record_start(db, key, token_name, parent)?;
+    if output.is_none() {
+        undone::adopt_lost_starts(step, key, id)?;
+    }
     Ok(key)
 }
 
@@ -547,6 +550,7 @@ pub fn enqueue_reply(
         outcome,
         is_tracked: caller.is_tracked,
         call_created_at_ms,
+        workflow_id: caller.workflow_id,
     };
     outbox::enqueue_message(step, &OutgoingMessage { target: caller.session.clone(), message })?;
     Ok(Task::Deliver(caller.session))

@@ -10,18 +10,21 @@
 //! | `lost:messages` | The last sequence number of a marked message |
 //! | `lost:generation` | The generation that those cover |
 //! | `lost:import` | The time of the last import, or of its release, until which the source may have run |
+//! | `lost:export` | A time that precedes the export of that import |
+//! | `lost:source:ORIGIN` | The last sequence number that the export has under its origin |
 //!
 //! A workflow also has a `RestoreMark` once it runs again, if a marked message started it, or if a session's restore undid its steps.
 
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Step;
+use quirelog_faults::{Switch, has_switch};
 use quirelog_format::get_generation;
-use rusqlite::{Connection, OptionalExtension};
+use rusqlite::{Connection, OptionalExtension, Row};
 use serde::{Deserialize, Serialize};
 
 use super::lifecycle::WorkflowRow;
 use super::{Json, Millis, execute, inbox, journal, query_value};
-use crate::message::{LostHistory, MessageBatch};
+use crate::message::{EarlierCopies, LostHistory, Message, MessageBatch, OutboxPosition, Signal};
 
 /// Release 0.4.0 keeps an inbox row with this prefix until it prunes the workflow, and ignores this name.
 const MARK_INBOX_NAME: &str = "repeat:mark";
@@ -120,7 +123,7 @@ impl RestoreMark {
     }
 }
 
-fn read_value(db: &Connection, origin: &str) -> Result<i64> {
+pub(super) fn read_value(db: &Connection, origin: &str) -> Result<i64> {
     query_value(db, "SELECT coalesce((SELECT sequence FROM _quirelog_workflow_senders WHERE origin = ?1), 0)", [origin])
 }
 
@@ -128,14 +131,16 @@ fn write_value(db: &Connection, origin: &str, value: i64) -> Result<()> {
     execute(db, "REPLACE INTO _quirelog_workflow_senders VALUES (?1, ?2)", (origin, value)).map(drop)
 }
 
-fn raise_value(db: &Connection, origin: &str, value: i64) -> Result<()> {
+pub(super) fn raise_value(db: &Connection, origin: &str, value: i64) -> Result<()> {
     if read_value(db, origin)? < value { write_value(db, origin, value) } else { Ok(()) }
 }
 
 fn is_generation_recorded(step: &Step<'_>, db: &Connection) -> Result<bool> {
     let generation = get_generation(step.epoch().0) as i64;
     // Release 0.4.0 records no generation, so nothing tells which workflows are older than one that it has opened.
-    Ok(step.get_restore_time_ms().is_none() || read_value(db, "lost:generation")? >= generation)
+    Ok(step.get_restore_time_ms().is_none()
+        || has_switch(Switch::NoRestoreRecords)
+        || read_value(db, "lost:generation")? >= generation)
 }
 
 /// `db` is a state of the session of `step`.
@@ -167,13 +172,29 @@ pub fn record_import(step: &Step<'_>, is_copy: bool) -> Result<()> {
     let db = step.get_engine_connection();
     // The source's shard has other generations.
     write_value(db, "lost:generation", get_generation(step.epoch().0) as i64)?;
+    execute(db, "DELETE FROM _quirelog_workflow_senders WHERE origin GLOB 'lost:source:*'", [])?;
     if is_copy {
         return Ok(());
     }
+    let sql = "INSERT INTO _quirelog_workflow_senders SELECT 'lost:source:' || origin, last_sequence FROM _quirelog_workflow_state";
+    execute(db, sql, [])?;
+    write_value(db, "lost:export", read_last_commit_time_ms(db)?)?;
     let sql = "UPDATE _quirelog_workflow_inbox SET output = json_remove(output, '$.generation') WHERE name = ?1";
     execute(db, sql, [MARK_INBOX_NAME])?;
     write_value(db, "lost:import", step.now_ms() as i64)?;
     mark_session(step)
+}
+
+/// The latest time of a step that the tables record.
+fn read_last_commit_time_ms(db: &Connection) -> Result<i64> {
+    let sql = "SELECT max((SELECT coalesce(max(committed_at_ms), 0) FROM _quirelog_workflow_journal), \
+        (SELECT coalesce(max(created_at_ms), 0) FROM _quirelog_workflows WHERE id NOT NULL))";
+    let time_ms: i64 = query_value(db, sql, [])?;
+    if !db.table_exists(Some("main"), "_quirelog_journal")? {
+        return Ok(time_ms);
+    }
+    let sql = "SELECT CAST(coalesce(max(committed_at_ms), 0) AS INTEGER) FROM _quirelog_journal";
+    Ok(time_ms.max(query_value(db, sql, [])?))
 }
 
 /// Call it when a hold ends.
@@ -197,11 +218,32 @@ pub(super) fn may_have_effect(step: &Step<'_>, key: i64) -> Result<bool> {
 }
 
 /// Marks the messages of `batch` that a lost history may have delivered. Their workflows may have run there.
-pub fn mark_batch(step: &Step<'_>, batch: &mut MessageBatch) -> Result<()> {
+pub fn mark_batch(step: &Step<'_>, batch: &mut MessageBatch, retention_ms: u64) -> Result<()> {
     let db = step.get_engine_connection();
     let last_sequence = if is_generation_recorded(step, db)? { read_value(db, "lost:messages")? } else { i64::MAX };
     for (_, message) in batch.messages.iter_mut().take_while(|(sequence, _)| *sequence <= last_sequence) {
         message.add_lost_history(LostHistory { end_ms: step.now_ms(), expires_at_ms: None });
+    }
+    batch.messages.iter_mut().try_for_each(|(_, message)| add_source_copies(step, message, retention_ms))
+}
+
+/// The source of an import may have sent `message` after the export, and its target may have pruned that copy since. Only a
+/// target that has had a later message of the source treats it as such a repeat.
+fn add_source_copies(step: &Step<'_>, message: &mut Message, retention_ms: u64) -> Result<()> {
+    let (Message::Start { lost_history: Some(history), earlier_copies: earlier_copies @ None, .. }
+    | Message::Signal(Signal { lost_history: Some(history), earlier_copies: earlier_copies @ None, .. })) = message
+    else {
+        return Ok(());
+    };
+    let db = step.get_engine_connection();
+    let may_be_pruned = history.end_ms <= read_value(db, "lost:import")? as u64
+        && (read_value(db, "lost:export")? as u64).saturating_add(retention_ms) < step.read_time().latest_ms();
+    if may_be_pruned {
+        let sql = "SELECT substr(origin, length('lost:source:') + 1), sequence + 1 FROM _quirelog_workflow_senders \
+            WHERE origin GLOB 'lost:source:*'";
+        let read_position = |row: &Row<'_>| Ok(OutboxPosition { origin: row.get(0)?, sequence: row.get(1)? });
+        let position = db.prepare_cached(sql)?.query_row([], read_position).optional()?;
+        *earlier_copies = position.map(|position| EarlierCopies::Unacknowledged(vec![position]));
     }
     Ok(())
 }

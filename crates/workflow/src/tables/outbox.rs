@@ -11,7 +11,7 @@ use crate::message::{EarlierCopies, Message, MessageBatch, OutgoingMessage};
 pub const MAX_BATCH_MESSAGE_COUNT: u32 = 128;
 /// Exceeds the number of messages in a lost history. It is far below the size of a generation, so that the sequence
 /// numbers of a session that was never imported stay in their generation, as version 0.2.0 expects.
-const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
+pub const MIN_SKIP_PER_GENERATION: i64 = 1 << 32;
 
 /// After a forced recovery of the shard, the sequence number skips those that receivers may have seen in the lost
 /// history. The messages that survived keep theirs, so they are still recognized as duplicates.
@@ -134,10 +134,12 @@ pub(super) fn find_key_origin(db: &Connection, journal_key: i64) -> Result<Strin
     query_value(db, sql, [journal_key])
 }
 
-/// Whether the session had allocated `key` before its last restore or import, or that of its shard.
+/// Whether the session had allocated `key` before its last restore or import, or that of its shard, or the workflow `key` has
+/// the id of a sender that such a restore has lost.
 pub(super) fn is_restored_key(db: &Connection, key: i64) -> Result<bool> {
     let sql = "SELECT EXISTS (SELECT 1 FROM _quirelog_workflow_senders \
-        WHERE (origin GLOB 'keys:*' OR origin = 'lost:') AND sequence >= ?1)";
+        WHERE (origin GLOB 'keys:*' OR origin = 'lost:') AND sequence >= ?1) \
+        OR EXISTS (SELECT 1 FROM _quirelog_workflow_inbox WHERE key = ?1 AND name = 'repeat:start')";
     query_value(db, sql, [key])
 }
 

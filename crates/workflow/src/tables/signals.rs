@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use quirelog_engine::error::{Error, ErrorCode, Result};
 use quirelog_engine::session::Step;
+use quirelog_faults::{Switch, has_switch};
 use quirelog_format::Lsn;
 use rusqlite::Connection;
 
@@ -21,6 +22,8 @@ use crate::runtime::Task;
 
 pub const JOURNAL_KIND: &str = "workflow_signal";
 pub const REFUSAL_JOURNAL_KIND: &str = "workflow_refusal";
+/// From this cluster version on, every process calls `record_transaction_signal`.
+pub const FIRST_RECORDING_VERSION: u32 = 6;
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 /// The id of a signal is derived from all of its parts, so its request hash need not cover them.
 const REQUEST_HASH: u64 = 0;
@@ -148,15 +151,30 @@ fn hash_contents(workflow_id: &str, name: &str, payload: &str) -> u64 {
 /// Records that the transaction at `lsn` sends a signal to the workflow `key`. Its journal entry does not show that. The row
 /// `signalled:KEY` among the senders has the LSN of the last such transaction.
 pub fn record_transaction_signal(db: &Connection, key: i64, lsn: Lsn) -> Result<()> {
+    if has_switch(Switch::NoRestoreRecords) {
+        return Ok(());
+    }
     let sql = "REPLACE INTO _quirelog_workflow_senders VALUES ('signalled:' || ?1, ?2)";
     execute(db, sql, [key, lsn.0 as i64]).map(drop)
 }
 
 /// The LSN of the last transaction that has sent a signal to the workflow `key`, if that follows `after_lsn`.
-pub(super) fn find_transaction_signal(db: &Connection, key: i64, after_lsn: Lsn) -> Result<Option<Lsn>> {
+pub fn find_transaction_signal(db: &Connection, key: i64, after_lsn: Lsn) -> Result<Option<Lsn>> {
     let sql =
         "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'signalled:' || ?1 AND sequence > ?2)";
     Ok(query_value::<Option<i64>>(db, sql, [key, after_lsn.0 as i64])?.map(|lsn| Lsn(lsn as u64)))
+}
+
+/// Records that every transaction after `lsn` has its row `signalled:KEY`, unless that is known of an earlier LSN. Call it only
+/// once no process of release 0.4.0 can join the cluster.
+pub fn record_complete_rows(db: &Connection, lsn: Lsn) -> Result<()> {
+    execute(db, "INSERT OR IGNORE INTO _quirelog_workflow_senders VALUES ('signalled:', ?1)", [lsn.0 as i64]).map(drop)
+}
+
+/// The argument of the first `record_complete_rows`.
+pub(super) fn find_last_unrecorded_lsn(db: &Connection) -> Result<Option<u64>> {
+    let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'signalled:')";
+    Ok(query_value::<Option<i64>>(db, sql, [])?.map(|lsn| lsn as u64))
 }
 
 /// The signals that have an entry in the session's journal after some LSN. Those that a transaction sends have none.
@@ -180,9 +198,22 @@ impl AcceptedSignals {
         Ok(Self { lsns_by_hash })
     }
 
-    /// Removes the newest signal with these contents, and returns whether there was one.
-    pub fn remove_signal(&mut self, workflow_id: &str, name: &str, payload: &str) -> bool {
-        self.lsns_by_hash.get_mut(&hash_contents(workflow_id, name, payload)).and_then(Vec::pop).is_some()
+    /// Removes the newest signal with these contents, and returns its LSN.
+    pub fn remove_signal(&mut self, workflow_id: &str, name: &str, payload: &str) -> Option<u64> {
+        self.lsns_by_hash.get_mut(&hash_contents(workflow_id, name, payload))?.pop().map(|lsn| lsn as u64)
+    }
+
+    pub fn has_signal_at(&self, lsn: u64, workflow_id: &str, name: &str, payload: &str) -> bool {
+        let lsns = self.lsns_by_hash.get(&hash_contents(workflow_id, name, payload));
+        lsns.is_some_and(|lsns| lsns.binary_search(&(lsn as i64)).is_ok())
+    }
+
+    pub fn remove_signal_at(&mut self, lsn: u64, workflow_id: &str, name: &str, payload: &str) {
+        if let Some(lsns) = self.lsns_by_hash.get_mut(&hash_contents(workflow_id, name, payload))
+            && let Ok(index) = lsns.binary_search(&(lsn as i64))
+        {
+            lsns.remove(index);
+        }
     }
 
     pub fn into_sorted_lsns(self) -> Vec<i64> {

@@ -86,7 +86,7 @@ pub fn read_position(db: &Connection, origin: &str) -> Result<i64> {
 #[derive(Clone, Copy, Default)]
 pub struct LastKeys {
     workflow: i64,
-    inbox: i64,
+    pub inbox: i64,
 }
 
 pub fn read_last_keys(db: &Connection) -> Result<LastKeys> {
@@ -107,7 +107,8 @@ pub fn list_workflows_after(db: &Connection, keys: LastKeys) -> Result<Vec<Start
     for row in db.prepare_cached(sql)?.query_map([keys.workflow], |row| row.try_into())? {
         let (key, id, name, input) = row?;
         let (_, parent) = lineage::read_start(db, key)?;
-        workflows.push(StartedWorkflow { id, name, input, parent, is_parent_restored: false });
+        let caller_key = lifecycle::find_caller(db, key)?.map(|caller| caller.workflow_key);
+        workflows.push(StartedWorkflow { id, name, input, parent, is_parent_restored: None, caller_key });
     }
     Ok(workflows)
 }
@@ -120,16 +121,17 @@ pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys) -> Result<Vec<
     let mut statement = db.prepare_cached(sql)?;
     let messages = statement.query_map([keys.inbox], |row| {
         let (workflow_id, name, value, is_error) = row.try_into()?;
-        Ok(InboxMessage { workflow_id, name, value, is_error, sent_by: None, receipt: None })
+        Ok(InboxMessage { workflow_id, name, value, is_error, sent_by: None, is_sender_restored: None, receipt: None })
     })?;
     let mut messages = messages.collect::<rusqlite::Result<Vec<_>>>()?;
     // A signal is the last message of its step, so its receipt is the last one that the step has enqueued.
     if let Some(signal) = messages.last_mut().filter(|message| message.name.starts_with("signal:")) {
-        let sql = "SELECT message FROM _quirelog_workflow_outbox ORDER BY sequence DESC LIMIT 1";
-        if let Some(Json(Message::Reply { workflow_key, callee_id, .. })) =
-            db.prepare_cached(sql)?.query_row([], |row| row.get(0)).optional()?
+        let sql = "SELECT target, message FROM _quirelog_workflow_outbox ORDER BY sequence DESC LIMIT 1";
+        if let Some((session, Json(Message::Reply { workflow_key, callee_id, workflow_id, .. }))) =
+            db.prepare_cached(sql)?.query_row([], |row| row.try_into()).optional()?
         {
-            signal.receipt = Some(SignalReceipt { signal_id: callee_id, workflow_key });
+            signal.sent_by = workflow_id;
+            signal.receipt = Some(SignalReceipt { signal_id: callee_id, session, workflow_key });
         }
     }
     Ok(messages)

@@ -13,6 +13,7 @@ use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use quirelog_backup::{
     Bucket, RestorePlan, RestoreRecord, SettlementStage, SettlementStates, ShardArchive, fetch_status,
+    write_settlements,
 };
 use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::{format_time, parse_time};
@@ -34,8 +35,8 @@ const RISK: &str = "The restore loses the shard's steps that its backup lacks, w
     if the backup was current. The lost nodes must never start on their old data directories again. If one of their disks can \
     still be read, run recover-store on it instead. Pass --accept-data-loss to continue";
 
-const RELEASE_WITHOUT_BACKUP: &str = "After a forced recovery, run only `quirelog backup release-workflows`. A serving process of \
-    0.4.0 refuses that, so upgrade the serving processes first";
+const RELEASE_WITHOUT_BACKUP: &str = "After a forced recovery, run `quirelog backup release-workflows`. If a serving process of \
+    0.4.0 refuses that, run `quirelog backup compare-messages` or upgrade the serving processes first";
 
 #[derive(clap::Args)]
 pub struct RestoreShardCommand {
@@ -81,6 +82,8 @@ struct Progress {
     /// Of those that an earlier run has founded.
     generations: BTreeMap<ShardId, u64>,
     point: Option<RestorePoint>,
+    /// Whether one of those lacks sessions.
+    has_incomplete_shard: bool,
 }
 
 impl RestoreShardCommand {
@@ -93,7 +96,19 @@ impl RestoreShardCommand {
         let metadata = open_bucket(bulk, settings.cluster_id).await?;
         restore.check_bucket(&metadata, bulk).await?;
         let bucket = Bucket::new(bulk.build_store().context("invalid bulk storage options")?);
-        let plan = RestorePlan::create_in_place(&bucket, settings, &restore.shards, self.at, progress.point).await?;
+        let plan = match RestorePlan::create_in_place(&bucket, settings, &restore.shards, self.at, progress.point).await
+        {
+            Ok(plan) => plan,
+            Err(error) if !restore.has_lost_cut(&bucket, &progress).await => return Err(error.into()),
+            Err(error) => {
+                ensure!(self.accept_data_loss, "the backup no longer has the restored cut: {error}. {RISK}");
+                let (mut settlement, recovered_shards) =
+                    restore.plan_settlement(None, progress.generations, &metadata, &bucket).await?;
+                settlement.unchecked.push(format!("the backup no longer has the restored cut: {error}"));
+                let restored_shards = progress.point.map(|point| RestoredShards::from_point(point, &restore.shards));
+                return self.cluster.print_report(Report { restored_shards, recovered_shards, settlement });
+            }
+        };
         check_time(self.at, &plan)?;
         let time = format_time(plan.point.cut.time_ms);
         // The cut of an earlier run is older than the backup of a shard that was lost since.
@@ -135,10 +150,13 @@ impl ClusterOptions {
     pub async fn compare_messages(self) -> anyhow::Result<()> {
         quirelog_process::reserve_descriptors();
         let restore = self.connect(&[]).await?;
-        restore.fetch_retention_ms().await?;
         let metadata = open_bucket(&self.bulk, restore.settings.cluster_id).await?;
         restore.check_bucket(&metadata, &self.bulk).await?;
         let bucket = Bucket::new(self.bulk.build_store().context("invalid bulk storage options")?);
+        if let Some(report) = restore.settle_without_backup(&bucket).await? {
+            return self.print_report(report);
+        }
+        restore.fetch_retention_ms().await?;
         let (settlement, recovered_shards) = restore.plan_settlement(None, BTreeMap::new(), &metadata, &bucket).await?;
         self.print_report(Report { restored_shards: None, recovered_shards, settlement })
     }
@@ -200,8 +218,41 @@ impl ShardRestore {
                 _ => bail!("shard {shard} is not lost: {}", holders.join("; ")),
             }
             progress.generations.insert(shard, status.generation);
+            progress.has_incomplete_shard |= status.restore_stage.is_incomplete();
         }
         Ok(progress)
+    }
+
+    /// Whether an earlier run has filled all shards from a cut that has since expired, or was discarded or damaged.
+    async fn has_lost_cut(&self, bucket: &Bucket, progress: &Progress) -> bool {
+        use quirelog_backup::Error::{Corrupt, Missing, Refused};
+        let create_plan = || RestorePlan::create_in_place(bucket, self.settings, &self.shards, None, progress.point);
+        progress.absent_shards.is_empty()
+            && !progress.has_incomplete_shard
+            && matches!(create_plan().await, Err(Refused(_) | Missing(_) | Corrupt(_)))
+    }
+
+    /// Returns `None` unless the backup is off and some shard is recovered. Those get an empty settlement, without which a serving
+    /// process of 0.4.0 refuses their release.
+    async fn settle_without_backup(&self, bucket: &Bucket) -> anyhow::Result<Option<Report>> {
+        let ClusterSettings { cluster_id, shard_count, .. } = self.settings;
+        let (mut settlement, mut recovered_shards, mut records) = (Settlement::default(), Vec::new(), Vec::new());
+        for &shard in &self.other_shards {
+            // `fetch_retention_ms` reports a shard that does not answer.
+            let Some(status) = fetch_status(&self.store, shard).await.ok().filter(|status| status.retention_ms == 0)
+            else {
+                return Ok(None);
+            };
+            if let Some(cut_number) = status.restore_stage.get_recovery_cut_number() {
+                let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
+                let archive = ShardArchive::new(bucket.clone(), cluster_id, shard);
+                records.push((archive, status.generation, RestoreRecord { cut_number, stage }));
+                settlement.unchecked.push(format!("shard {shard}: the backup is off"));
+                recovered_shards.push(shard);
+            }
+        }
+        write_settlements(&records).await?;
+        Ok((!records.is_empty()).then_some(Report { restored_shards: None, recovered_shards, settlement }))
     }
 
     /// Returns that of the other shards, and fails unless they serve.
@@ -258,7 +309,7 @@ impl ShardRestore {
         Ok([plan.describe_omissions(), omissions].concat())
     }
 
-    /// Plans and stores the settlement of the shards of `plan`, which have `generations`, and of all that a forced recovery has
+    /// Plans and stores the settlement of the restored shards, which have `generations`, and of all that a forced recovery has
     /// paused. Their lost steps can have exchanged messages. It also returns the latter.
     async fn plan_settlement(
         &self,
@@ -269,15 +320,15 @@ impl ShardRestore {
     ) -> anyhow::Result<(Settlement, Vec<ShardId>)> {
         let ClusterSettings { cluster_id, shard_count, .. } = self.settings;
         let open_archive = |shard| ShardArchive::new(bucket.clone(), cluster_id, shard);
-        let (mut recovery_numbers, mut unchecked) = (BTreeMap::new(), Vec::new());
+        let (mut recovered_shards, mut unchecked) = (Vec::new(), Vec::new());
         for &shard in &self.other_shards {
             let status = fetch_status(&self.store, shard).await?;
-            if let Some(number) = status.restore_stage.get_recovery_cut_number() {
-                recovery_numbers.insert(shard, number);
+            if status.restore_stage.get_recovery_cut_number().is_some() {
+                recovered_shards.push(shard);
                 generations.insert(shard, status.generation);
             } else if matches!(status.restore_stage, RestoreStage::Paused(point) if point.source == cluster_id) {
                 ensure!(
-                    plan.is_some(),
+                    !self.shards.is_empty(),
                     "shard {shard} is restored and not released; repeat its `restore-shard` instead"
                 );
                 unchecked.push(format!(
@@ -288,26 +339,28 @@ impl ShardRestore {
         ensure!(!generations.is_empty(), "no shard awaits its release after a forced recovery");
         let mut earlier_plans = Vec::new();
         for (&shard, &generation) in &generations {
-            match open_archive(shard).read_restore_record(generation).await {
-                Ok(Some(RestoreRecord { stage: SettlementStage::Planned(bytes), .. })) => earlier_plans.push(bytes),
-                // This run replaces a damaged record.
-                Ok(_) | Err(quirelog_backup::Error::Corrupt(_)) => {}
-                Err(error) => return Err(error.into()),
+            if let Some(RestoreRecord { stage: SettlementStage::Planned(bytes), .. }) =
+                open_archive(shard).read_intact_restore_record(generation).await?
+            {
+                earlier_plans.push(bytes);
             }
         }
         // From then on the other sessions refuse a message that a lost step had sent.
         metadata.wait_for_open_generations(&generations).await?;
-        let archives = Vec::from_iter(self.other_shards.iter().copied().map(open_archive));
-        let states = SettlementStates::read(&self.store, plan, &archives).await?;
+        let archives = Vec::from_iter((0..shard_count).map(ShardId).map(open_archive));
+        let states = SettlementStates::read(&self.store, &archives, &self.shards, plan).await?;
         let (verifier, shards) = (ImageVerifier::new(bucket.store.clone(), cluster_id), generations.keys().copied());
         let mut settlement = Settlement::plan(states, &earlier_plans, verifier, shards.collect(), shard_count).await?;
         settlement.unchecked.extend(unchecked);
+        let mut records = Vec::new();
         for (&shard, &generation) in &generations {
-            let cut_number = recovery_numbers.get(&shard).copied().or(plan.map(|plan| plan.point.cut.number));
+            let RestoreStage::Paused(point) = fetch_status(&self.store, shard).await?.restore_stage else {
+                bail!("shard {shard} no longer awaits its release");
+            };
             let stage = SettlementStage::Planned(settlement.encode_repairs(shard, shard_count));
-            let record = RestoreRecord { cut_number: cut_number.unwrap_or_default(), stage };
-            open_archive(shard).write_restore_record(generation, &record).await?;
+            records.push((open_archive(shard), generation, RestoreRecord { cut_number: point.cut.number, stage }));
         }
-        Ok((settlement, recovery_numbers.into_keys().collect()))
+        write_settlements(&records).await?;
+        Ok((settlement, recovered_shards))
     }
 }

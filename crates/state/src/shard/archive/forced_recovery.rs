@@ -3,9 +3,10 @@
 //! The shard is paused like one that was restored in place. The events that its survivor had not uploaded stay queued, because
 //! they have the last messages and the recovered state of each session. The lost history may have used their positions for other
 //! events, so they are moved to end at the first position of the new generation. A mark precedes them, whose `previous_number` is
-//! where they began.
+//! where they began. If they began in the queue of an earlier survivor, another mark follows the rest of that queue.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use quirelog_format::PinId;
@@ -25,10 +26,16 @@ impl ShardMachine {
         let state = &self.archive.state;
         let archived_cut = state.spans.back().map(|span| span.last).unwrap_or_default();
         let events = self.list_surviving_events(archived_cut).unwrap_or_default();
-        let state = &mut self.archive.state;
-        if state.restore_stage == RestoreStage::Running {
-            let cluster = self.header.budget.settings.cluster_id;
-            state.restore_stage = RestoreStage::Paused(RestorePoint::from_recovery(cluster, archived_cut.number));
+        let cluster = self.header.budget.settings.cluster_id;
+        // The lost history may have released a shard that is paused here. A pause for its own cluster is settled from its own cut.
+        let needs_settlement = match state.restore_stage {
+            RestoreStage::Running => true,
+            RestoreStage::Paused(point) => point.source != cluster && archived_cut.number > 0 && !events.is_empty(),
+            _ => false,
+        };
+        if needs_settlement {
+            let point = RestorePoint::from_recovery(cluster, archived_cut.number);
+            self.archive.state.restore_stage = RestoreStage::Paused(point);
         }
         let find_pin =
             |event: &ArchiveEvent| if let ArchiveEvent::Image { pin, .. } = event { Some(*pin) } else { None };
@@ -54,32 +61,32 @@ impl ShardMachine {
     /// Returns `None` if there is nothing to keep, or if memory lacks a part of the queue.
     fn list_surviving_events(&self, archived_cut: Cut) -> Option<Vec<ArchiveEvent>> {
         let state = &self.archive.state;
-        if state.restore_stage != RestoreStage::Running {
-            // No message has left or reached the shard since an earlier recovery, whose events may still be queued.
-            let end_position = get_first_position(self.get_generation());
-            return is_survivor_queue_position(state.start_position).then(|| self.decode_events(end_position))?;
-        }
-        if state.recording.is_none() || !self.follows_rule(Rule::KeepSurvivorQueue) {
+        let has_earlier_queue = is_survivor_queue_position(state.start_position);
+        if (state.recording.is_none() && !has_earlier_queue) || !self.follows_rule(Rule::KeepSurvivorQueue) {
             return None;
         }
-        let mut events = self.decode_events(state.end_position)?;
-        events.retain(|event| {
-            use ArchiveEvent::{Create, Delete, Image, Record};
-            matches!(event, Record(_) | Create { .. } | Image { .. } | Delete { .. })
-        });
         let mark = CutMark {
             cut: archived_cut,
             previous_number: state.start_position,
             base_position: None,
             last_sequence: ShardSequence(self.header.last_sequence),
         };
-        events.insert(0, ArchiveEvent::Cut(mark));
+        let (mut events, mut position) = (vec![ArchiveEvent::Cut(mark)], state.start_position);
+        if has_earlier_queue {
+            position = get_first_position(self.get_generation());
+            events.extend(self.decode_events(state.start_position..position)?);
+            events.push(ArchiveEvent::Cut(mark));
+        }
+        events.extend(self.decode_events(position..state.end_position)?.into_iter().filter(|event| {
+            use ArchiveEvent::{Create, Delete, Image, Record};
+            matches!(event, Record(_) | Create { .. } | Image { .. } | Delete { .. })
+        }));
         Some(events)
     }
 
-    fn decode_events(&self, end_position: u64) -> Option<Vec<ArchiveEvent>> {
-        let (mut position, mut events, mut bytes) = (self.archive.state.start_position, Vec::new(), Bytes::new());
-        while position < end_position {
+    fn decode_events(&self, positions: Range<u64>) -> Option<Vec<ArchiveEvent>> {
+        let (mut position, mut events, mut bytes) = (positions.start, Vec::new(), Bytes::new());
+        while position < positions.end {
             if bytes.is_empty() {
                 let Answer::Ready(Reply::Blob(chunk)) = self.archive.queue.read_events(position)? else { return None };
                 bytes = chunk;

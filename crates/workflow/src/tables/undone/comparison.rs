@@ -14,11 +14,13 @@ use rusqlite::{Connection, params_from_iter};
 
 use super::decisions::awaits_message;
 use super::identities::copy_steps;
+use super::lost_starts::copy_lost_starts;
 use super::messages::copy_messages;
 use super::repeats::{record_sent_messages, record_unacknowledged_messages};
 use super::signal_arrivals::{Signal, list_signals};
 use super::{Mark, SCHEMA, StepCounts, allows_rerun, find_mark, has_table};
 use crate::message::format_signal_inbox_name;
+use crate::session_restore::{PrunedSignals, SignalSearch};
 use crate::tables::journal::{self, JournalVersion, MAX_ENTRY_COUNT, compute_position};
 use crate::tables::lifecycle::{self, Cancellation, MESSAGE_START_HASH, WorkflowRow};
 use crate::tables::lost_steps::{self, RestoreMark};
@@ -48,6 +50,8 @@ pub struct Losses {
     pub signalling_transaction_lsns: Vec<u64>,
     /// The workflows whose pruned runs may have derived message ids from their journal keys, which a rerun does not get again.
     pub uncounted_run_ids: Vec<String>,
+    /// Where the backup has the signals among those.
+    pub search: SignalSearch,
 }
 
 struct Comparison<'a> {
@@ -59,12 +63,21 @@ struct Comparison<'a> {
     has_restored_marks: bool,
     /// Those after `restored_lsn` that have not been copied.
     accepted_signals: AcceptedSignals,
+    pruned_signals: &'a PrunedSignals,
+    /// That of the last restore, or 0. Its release may have discarded the signals before it.
+    last_restore_lsn: u64,
     has_pruned_runs: bool,
     losses: Losses,
 }
 
 /// `step` writes the restored state. Both states must have the workflow tables.
-pub fn record_undone_workflows(step: &Step<'_>, restored_lsn: Lsn, replaced: &ReplacedState<'_>) -> Result<Losses> {
+pub fn record_undone_workflows(
+    step: &Step<'_>,
+    restored_lsn: Lsn,
+    replaced: &ReplacedState<'_>,
+    pruned_signals: &PrunedSignals,
+    last_restore_lsn: u64,
+) -> Result<Losses> {
     let restored = step.get_engine_connection();
     schema::ensure_added_columns(restored)?;
     // `copy_row` copies every column.
@@ -73,6 +86,7 @@ pub fn record_undone_workflows(step: &Step<'_>, restored_lsn: Lsn, replaced: &Re
     }
     let last_key: i64 = query_value(restored, "SELECT last_key FROM _quirelog_workflow_state", [])?;
     lost_steps::copy_session_marks(step, replaced.connection)?;
+    copy_lost_starts(replaced.connection, restored)?;
     adopt_journal_versions(restored, replaced.connection)?;
     outbox::adopt_keys(restored, replaced.connection)?;
     record_unacknowledged_messages(replaced.connection, restored)?;
@@ -85,6 +99,8 @@ pub fn record_undone_workflows(step: &Step<'_>, restored_lsn: Lsn, replaced: &Re
         has_replaced_marks,
         has_restored_marks,
         accepted_signals: AcceptedSignals::read_journal(replaced.connection, restored_lsn)?,
+        pruned_signals,
+        last_restore_lsn,
         has_pruned_runs: false,
         losses: Losses::default(),
     };
@@ -103,6 +119,10 @@ pub fn record_undone_workflows(step: &Step<'_>, restored_lsn: Lsn, replaced: &Re
     if comparison.has_pruned_runs {
         comparison.losses.signal_lsns = comparison.accepted_signals.into_sorted_lsns();
     }
+    let Losses { signal_lsns, search, .. } = &mut comparison.losses;
+    search.lsns.extend(signal_lsns.iter().map(|lsn| *lsn as u64));
+    let unrecorded_lsn = signals::find_last_unrecorded_lsn(replaced.connection)?;
+    search.last_unrecorded_lsn = unrecorded_lsn.unwrap_or(u64::MAX).min(replaced.lsn.0);
     Ok(comparison.losses)
 }
 
@@ -144,7 +164,9 @@ impl Comparison<'_> {
             self.mark_lost_steps(row, None, &mark)?;
             return if row.status.is_finished() { Ok(()) } else { self.write_mark(&mark) };
         };
-        mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
+        if !self.has_pruned_replaced_run(row, &replaced_row)? {
+            mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
+        }
         mark.signal_sequences = self.copy_signals(row, &replaced_row)?;
         if row.journal_key == replaced_row.journal_key {
             copy_messages(self.replaced.connection, self.restored, key, row.journal_key)?;
@@ -233,11 +255,14 @@ impl Comparison<'_> {
     /// Records what is lost with the runs between those of `row` and `replaced_row`, if they differ.
     fn check_pruned_runs(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<()> {
         let replaced = self.replaced.connection;
+        let is_same_run = row.journal_key == replaced_row.journal_key;
+        self.losses.search.keys.extend((row.journal_key < replaced_row.journal_key).then_some(row.key));
         if let Some(lsn) = signals::find_transaction_signal(replaced, row.key, self.restored_lsn)? {
-            if row.journal_key == replaced_row.journal_key {
+            if is_same_run || self.pruned_signals.covers_transaction(row.key, lsn.0) {
                 signals::record_transaction_signal(self.restored, row.key, lsn)?;
             } else {
                 self.losses.signalling_transaction_lsns.push(lsn.0);
+                self.losses.search.lsns.extend((row.journal_key < replaced_row.journal_key).then_some(lsn.0));
             }
         }
         let has_uncounted_runs = journal::read_last_version_1_key(replaced)?.min(replaced_row.journal_key)
@@ -256,6 +281,15 @@ impl Comparison<'_> {
             self.restored.execute_batch(SCHEMA)?;
         }
         mark.write_row(self.restored)
+    }
+
+    /// Whether this restore undoes an unreleased one, which had set the workflow back to an earlier run than that of `row`. The
+    /// restored state has taken the steps of that run, but may have pruned their entries.
+    fn has_pruned_replaced_run(&self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<bool> {
+        Ok(replaced_row.journal_key < row.journal_key
+            && self.has_replaced_marks
+            && find_mark(self.replaced.connection, row.key)?
+                .is_some_and(|mark| mark.replaced_lsn <= self.restored_lsn.0 as i64))
     }
 
     /// Counts the entries of `replaced_row` from the first one that `row` lacks.
@@ -320,12 +354,27 @@ impl Comparison<'_> {
                 count.filter(|count| **count > 0).map(|count| *count -= 1).is_none()
             });
         }
-        // Neither state has what the earlier runs consumed, so between two runs only the session's journal tells what is new.
-        let id = read_id(self.restored, row.key)?;
-        signals.reverse();
-        signals.retain(|signal| self.accepted_signals.remove_signal(&id, &signal.name, &signal.payload) || is_same_run);
-        signals.reverse();
-        Ok(signals)
+        // Neither state has what the earlier runs consumed, so between two runs only the LSN of its arrival shows a signal as new.
+        let (id, mut later_signals, mut lost_lsn) = (read_id(self.restored, row.key)?, Vec::new(), None);
+        for (lsn, signal @ Signal { name, payload, .. }) in self.pruned_signals.list_signals(row.key) {
+            if *lsn > self.last_restore_lsn {
+                self.accepted_signals.remove_signal_at(*lsn, &id, name, payload);
+                later_signals.push((Some(*lsn), signal.clone()));
+            } else if !self.accepted_signals.has_signal_at(*lsn, &id, name, payload) {
+                lost_lsn = Some(*lsn);
+            }
+        }
+        self.losses.signalling_transaction_lsns.extend(lost_lsn);
+        let pruned_count = later_signals.len();
+        for signal in signals.into_iter().rev() {
+            let lsn = self.accepted_signals.remove_signal(&id, &signal.name, &signal.payload);
+            later_signals.extend((lsn.is_some() || is_same_run).then_some((lsn, signal)));
+        }
+        later_signals[pruned_count..].reverse();
+        if pruned_count > 0 {
+            later_signals.sort_by_key(|(lsn, _)| *lsn);
+        }
+        Ok(later_signals.into_iter().map(|(_, signal)| signal).collect())
     }
 }
 

@@ -53,18 +53,14 @@ pub(super) fn copy_messages(replaced: &Connection, restored: &Connection, key: i
     Ok(())
 }
 
-/// Records messages that the lost steps of a restored shard have sent, as a session's restore does. A repeated row is harmless.
-pub fn record_lost_starts(db: &Connection, starts: &[LostStart]) -> Result<()> {
-    for start @ LostStart { parent_id, name, workflow_id, .. } in starts {
-        let Some(parent) = lifecycle::find_by_id(db, parent_id)? else { continue };
-        let output = serde_json::json!(workflow_id).to_string();
-        for inbox_name in [&format!("sent:{name}"), "repeat:id"] {
-            inbox::insert_row(db, parent.key, inbox_name, &Ok(output.clone()), 0)?;
-        }
-        let json = serde_json::to_string(start).expect("a start serializes to JSON");
-        inbox::insert_row(db, parent.key, "repeat:start", &Ok(json), 0)?;
+/// Records a message that the lost steps of a restored shard have sent, as a session's restore does. A repeated row is harmless.
+pub(super) fn insert_lost_start(db: &Connection, key: i64, start: &LostStart) -> Result<()> {
+    let output = serde_json::json!(start.workflow_id).to_string();
+    for inbox_name in [&format!("sent:{}", start.name), "repeat:id"] {
+        inbox::insert_row(db, key, inbox_name, &Ok(output.clone()), 0)?;
     }
-    Ok(())
+    let json = serde_json::to_string(start).expect("a start serializes to JSON");
+    inbox::insert_row(db, key, "repeat:start", &Ok(json), 0)
 }
 
 fn format_pause_prefix(step_name: &str) -> String {
@@ -153,7 +149,7 @@ impl UnrepeatedMessages {
         match outputs.iter().find(|output| self.lost_starts.get(*output).is_none_or(&may_replace)) {
             Some(earlier_id) => Err(Defect(format!(
                 "{} before its restore it sent {earlier_id}, and now the target or the \
-                 input differs, or the target is gone; resume it to continue although its earlier messages stay in effect, or \
+                 input differs, the target is gone, or the workflow was started again; resume it to continue although its earlier messages stay in effect, or \
                  cancel it by force",
                 format_pause_prefix(&step.name)
             ))),

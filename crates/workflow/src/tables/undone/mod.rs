@@ -4,6 +4,7 @@
 mod comparison;
 mod decisions;
 mod identities;
+mod lost_starts;
 mod messages;
 mod repeats;
 mod signal_arrivals;
@@ -11,11 +12,13 @@ mod signal_arrivals;
 pub use comparison::{Losses, check_resumable, record_undone_workflows};
 pub use decisions::{apply_choices, start_awaiting_child};
 pub use identities::{UndoneStep, list_journaled_steps, list_undone_steps};
-pub use messages::{UnrepeatedMessages, delete_messages_after_pause, record_lost_starts};
+pub use lost_starts::{adopt_lost_starts, record_lost_starts};
+pub use messages::{UnrepeatedMessages, delete_messages_after_pause};
 use quirelog_api::hold::{UndoneKind, UndoneWork, UndoneWorkflow};
 use quirelog_engine::error::Result;
 pub use repeats::{RepeatedMessages, take_earlier_copies};
 use rusqlite::{Connection, OptionalExtension, Row};
+pub use signal_arrivals::{Signal, list_signals_after};
 
 use super::{Json, execute};
 use crate::Status;

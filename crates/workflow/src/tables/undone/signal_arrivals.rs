@@ -14,9 +14,11 @@ use crate::EntryKind;
 use crate::schedule::ScheduledTimer;
 use crate::tables::journal::{self, MAX_ENTRY_COUNT, StoredEntry};
 use crate::tables::lifecycle::WorkflowRow;
-use crate::tables::{build_corruption_error, inbox};
+use crate::tables::traffic::LastKeys;
+use crate::tables::{build_corruption_error, has_tables, inbox};
 use crate::time::convert_deadline_to_ms;
 
+#[derive(Clone)]
 pub struct Signal {
     pub name: String,
     pub payload: String,
@@ -78,6 +80,20 @@ pub fn list_signals(db: &Connection, row: &WorkflowRow) -> Result<Vec<Signal>> {
     for inbox_row in db.prepare_cached(sql)?.query_map([row.key], |row| row.try_into())? {
         let (name, payload, sequence) = inbox_row?;
         signals.push(Signal { name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) });
+    }
+    Ok(signals)
+}
+
+/// The signals that the step after the state of `last_keys` has added to the inbox, each with the key of its workflow.
+pub fn list_signals_after(db: &Connection, last_keys: LastKeys) -> Result<Vec<(i64, Signal)>> {
+    let sql = "SELECT key, substr(name, length('signal:') + 1), output, sequence FROM _quirelog_workflow_inbox \
+        WHERE sequence > ?1 AND name GLOB 'signal:*' AND key > 0 ORDER BY sequence";
+    let mut signals = Vec::new();
+    if has_tables(db)? {
+        for row in db.prepare_cached(sql)?.query_map([last_keys.inbox], |row| row.try_into())? {
+            let (key, name, payload, sequence) = row?;
+            signals.push((key, Signal { name, payload, arrival_ms: inbox::extract_arrival_ms(sequence) }));
+        }
     }
     Ok(signals)
 }

@@ -562,7 +562,8 @@ async fn recover_survivors(cluster: &mut TestCluster, lost_names: &[String]) -> 
     for mut node in survivors {
         let mut command = tokio::process::Command::new(quirelog_dev::find_quirelog_binary()?);
         command.args(["recover-store", "--replace-original", "--accept-data-loss", "--bulk-anonymous"]);
-        command.args(["--node-id", &find_value(&node, "--node-id="), "--lost-nodes", &lost_ids]);
+        command.args(["--node-id", &find_value(&node, "--node-id=")]);
+        command.args((!lost_ids.is_empty()).then(|| format!("--lost-nodes={lost_ids}")));
         command
             .args(["--bulk-endpoint", &cluster.find_node("s3")?.url])
             .arg("--data-dir")

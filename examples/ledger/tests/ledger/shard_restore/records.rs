@@ -206,6 +206,28 @@ async fn release_names_a_session_that_was_damaged_after_the_report() {
 }
 
 #[tokio::test]
+async fn comparison_lists_the_messages_of_a_session_whose_damage_only_the_release_has_met() {
+    let mut fixture = Fixture::start(2, 2, false).await.unwrap();
+    let damaged = fixture.lost[0].clone();
+    damaged.run_maintenance("offload").await.unwrap();
+    let uid = damaged.get_status().await.unwrap().uid.to_string();
+    let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    let intact_packs = find_objects(&fixture, "\0", &uid).await.unwrap();
+    damage_packs(&mut fixture, &uid).await;
+    fixture.cluster.client.release_workflows().await.unwrap_err();
+    for pack in intact_packs {
+        fixture.cluster.get_bulk_probe().unwrap().put_object(&pack.key, pack.contents).await.unwrap();
+    }
+    let report = restore_shard_at(&fixture, &earlier_time).await.unwrap();
+    assert_eq!(report["lost_targets"][0]["target"], damaged.id(), "{report}");
+    damage_packs(&mut fixture, &uid).await;
+    fixture.cluster.client.release_workflows().await.unwrap();
+    run_transfer(&fixture.lost[1], "later", &fixture.healthy[1], 22).await.unwrap();
+}
+
+#[tokio::test]
 async fn comparison_without_a_backup_names_the_release_and_the_upgrade() -> Result<()> {
     let fixture = Fixture::start(2, 1, false).await?;
     let request = Request::new(Method::PUT, "/v1/cluster/backup").with_body(json!({ "retention_ms": 0 }));
@@ -214,4 +236,46 @@ async fn comparison_without_a_backup_names_the_release_and_the_upgrade() -> Resu
         fixture.cluster.run_backup_command(&["compare-messages", &fixture.cluster.get_stores_option()?]).await?;
     assert_refused(output, "upgrade the serving processes first");
     Ok(())
+}
+
+#[tokio::test]
+async fn comparison_without_a_backup_stores_the_settlement_that_the_previous_release_needs() -> Result<()> {
+    let mut fixture = Fixture::start_with_stores(3, 2, 0, true).await?;
+    let request = Request::new(Method::PUT, "/v1/cluster/backup").with_body(json!({ "retention_ms": 0 }));
+    fixture.cluster.client.send(request).await?;
+    // A survivor must have that setting, so the recovery loses no node.
+    recover_survivors(&mut fixture.cluster, &[]).await?;
+    let arguments = ["compare-messages", "--json", &fixture.cluster.get_stores_option()?];
+    let compare =
+        async || serde_json::from_slice(&fixture.cluster.run_backup_command(&arguments).await.ok()?.stdout).ok();
+    let report: Value = wait_until("the recovered shards answer", compare).await;
+    assert_eq!(report["unchecked"], json!(["shard 0: the backup is off", "shard 1: the backup is off"]));
+    let keys = fixture.cluster.get_bulk_probe()?.list_keys().await?;
+    assert_eq!(keys.iter().filter(|key| key.contains("/meta/restored-")).count(), 2, "{keys:?}");
+    let release = async || fixture.cluster.client.release_workflows().await.ok();
+    wait_until("the release succeeds", release).await;
+    Ok(())
+}
+
+#[tokio::test]
+async fn interrupted_command_continues_after_its_cut_has_been_discarded() {
+    let mut fixture = Fixture::start(2, 1, false).await.unwrap();
+    lose_shard(&mut fixture).await.unwrap();
+    // The comparison of the messages waits for a serving process.
+    for server in fixture.cluster.list_nodes(Role::Server) {
+        fixture.cluster.kill_node(&server.name).unwrap();
+    }
+    let mut command = fixture.build_command(&fixture.lost_shards, &["--accept-data-loss"]).unwrap();
+    let mut child = command.stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut lines = tokio::io::AsyncBufReadExt::lines(tokio::io::BufReader::new(child.stderr.take().unwrap()));
+    let line = lines.next_line().await.unwrap().unwrap_or_default();
+    assert!(line.contains("take queries and transactions again"), "{line}");
+    child.kill().await.unwrap();
+    fixture.cluster.start_stopped_nodes().unwrap();
+    commit_step(&fixture.lost[0], 0).await.unwrap();
+    discard_history(&fixture).await.unwrap();
+    let report = fixture.restore_shards().await.unwrap();
+    assert!(report["unchecked"].to_string().contains("no longer has the restored cut"), "{report}");
+    fixture.cluster.client.release_workflows().await.unwrap();
+    run_transfer(&fixture.lost[0], "later", &fixture.healthy[0], 11).await.unwrap();
 }

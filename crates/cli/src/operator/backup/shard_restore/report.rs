@@ -6,6 +6,7 @@ use anyhow::ensure;
 use quirelog_backup::RestorePlan;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{SessionId, ShardId};
+use quirelog_protocol::shard::RestorePoint;
 use quirelog_workflow::{InboxMessage, LostSend, Settlement, StartedWorkflow};
 use serde::Serialize;
 
@@ -49,6 +50,12 @@ impl RestoredShards {
         let at = format_time(plan.point.cut.time_ms);
         Self { shards: shards.to_vec(), at, sessions, later_changed_sessions, problems }
     }
+
+    /// For a restore whose cut the backup no longer has.
+    pub fn from_point(point: RestorePoint, shards: &[ShardId]) -> Self {
+        let (sessions, later_changed_sessions, problems) = Default::default();
+        Self { shards: shards.to_vec(), at: format_time(point.cut.time_ms), sessions, later_changed_sessions, problems }
+    }
 }
 
 impl Report {
@@ -64,26 +71,32 @@ impl Report {
     }
 }
 
+fn format_sender(workflow_id: Option<&str>, is_restored: Option<bool>) -> String {
+    match workflow_id.zip(is_restored) {
+        Some((id, true)) => format!("{id} (restored)"),
+        Some((id, false)) => format!("{id} (lost)"),
+        None => "(unknown)".to_owned(),
+    }
+}
+
 fn format_lost_sends(sends: &[LostSend]) -> String {
     let header = ["SENDER", "TARGET", "TARGET LSN", "TARGET WORKFLOW", "MESSAGE", "SENT BY", "VALUE"];
     let mut rows = vec![header.map(String::from).to_vec()];
     for LostSend { sender, target, target_lsn, started_workflows, inbox_messages } in sends {
         let sender = sender.as_ref().map_or("(unknown)", SessionId::as_str);
-        let starts = started_workflows.iter().map(|StartedWorkflow { id, name, input, parent, is_parent_restored }| {
-            let parent_id = parent.as_ref().and_then(|parent| parent.id.as_deref()).unwrap_or("(unknown)");
-            let state = if *is_parent_restored { "restored" } else { "lost" };
-            [id.clone(), format!("start:{name}"), format!("{parent_id} ({state})"), input.clone()]
-        });
-        let others =
-            inbox_messages.iter().map(|InboxMessage { workflow_id, name, value, is_error, sent_by, .. }| {
-                let value = if *is_error { format!("error {value}") } else { value.clone() };
-                [
-                    workflow_id.clone(),
-                    name.clone(),
-                    sent_by.as_ref().map(|id| format!("{id} (restored)")).unwrap_or_default(),
-                    value,
-                ]
+        let starts =
+            started_workflows.iter().map(|StartedWorkflow { id, name, input, parent, is_parent_restored, .. }| {
+                let parent_id = parent.as_ref().and_then(|parent| parent.id.as_deref());
+                [id.clone(), format!("start:{name}"), format_sender(parent_id, *is_parent_restored), input.clone()]
             });
+        let others = inbox_messages.iter().map(|message @ InboxMessage { workflow_id, name, value, .. }| {
+            let sender = match name.starts_with("signal:") {
+                true => format_sender(message.sent_by.as_deref(), message.is_sender_restored),
+                false => String::new(),
+            };
+            let value = if message.is_error { format!("error {value}") } else { value.clone() };
+            [workflow_id.clone(), name.clone(), sender, value]
+        });
         let mut messages = Vec::from_iter(starts.chain(others));
         if messages.is_empty() {
             messages.push(["", "(other)", "", ""].map(String::from));
