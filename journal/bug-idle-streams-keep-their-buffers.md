@@ -12,7 +12,7 @@
 **Fix.** The library neither shrinks its buffers nor says whether it holds part of a frame. `FrameTracker` follows the frame headers on their way to it, which is less code than a codec of our own. After a message of over 8 KiB,
 `Socket` replaces the library's state as soon as it is between messages, has read all input and has flushed. The Rust client shares that code.
 
-**Tests.** `crates/stream/tests/socket.rs`. Two sockets retained 401,414 bytes after one message of 200 KB, and now retain under 16 KiB.
+**Tests.** `crates/stream/tests/socket.rs`. Two sockets retained 401,414 bytes after one message of 200 KB, and now retain under 16 KiB. The tester's 6,000 streams now take 214 MiB, or 36 KiB each.
 
 **Cost.** A stream that pauses between large messages allocates its buffers again for each. That was not measured.
 
