@@ -237,9 +237,13 @@ function readStoredField(value: object, name: string | symbol): unknown {
     const descriptor = Object.getOwnPropertyDescriptor(value, name);
     return descriptor?.enumerable ? descriptor.value : undefined;
   } catch {
-    // The namespace of a module throws for an export that is not initialized yet.
+    // A module's namespace, and in Node.js 24 a scope, throws for a variable that is not initialized yet.
     return undefined;
   }
+}
+
+function readVariables({ object }: Scope): Binding[] {
+  return Object.getOwnPropertyNames(object).map((name) => [name, readStoredField(object, name)]);
 }
 
 export interface Captures {
@@ -267,7 +271,10 @@ export class ClosureReader {
     const scopes = readScopes(workflow).reverse();
     this.#workflowSource = getSource(workflow);
     this.#outerScopeKeys = scopes.map(identifyScope);
-    const variables = scopes.flatMap(({ object }) => Object.values(object)).filter(isObject);
+    const variables = scopes
+      .flatMap(readVariables)
+      .map(([, value]) => value)
+      .filter(isObject);
     const boundValues = readHiddenProperties(workflow, ["[[BoundThis]]"]).map(([, value]) => value);
     const services = listServices([...variables, ...boundValues.filter(isObject)], this.#keysByInstance);
     for (const value of [...variables, ...services]) {
@@ -339,7 +346,7 @@ export class ClosureReader {
     }
     const summary = summarizeSource(source);
     // An inner scope's variable replaces an outer one's.
-    const entries = this.#listRunScopes(call, source).flatMap(({ object }) => Object.entries(object));
+    const entries = this.#listRunScopes(call, source).flatMap(readVariables);
     const bindings = [...new Map(entries.filter(([name]) => usesVariable(source, summary, name)))];
     if (bindings.length === 0 && !this.hasHiddenThis(call)) {
       this.#outerValues.add(call);

@@ -60,10 +60,15 @@ fn five_replicas_keep_acknowledged_records_through_a_power_loss_and_an_old_disk(
 }
 
 #[test]
-#[ignore = "takes minutes and tens of gigabytes"]
+#[ignore = "takes minutes and gigabytes"]
 fn protocol_is_safe_with_combined_faults() {
     assert_safe(2, false, FaultCounts { ensemble_changes: 1, ..OLD_DISK });
     assert_safe(1, true, FaultCounts { ensemble_changes: 1, ..OLD_DISK });
+}
+
+#[test]
+#[ignore = "takes over an hour and tens of gigabytes"]
+fn protocol_is_safe_with_many_combined_faults() {
     assert_safe(1, false, FaultCounts { restarts: 1, reboots: 1, leader_changes: 1, ensemble_changes: 1, ..OLD_DISK });
     assert_safe(1, false, FaultCounts { reboots: 3, ensemble_changes: 1, ..OLD_DISK });
     assert_safe(1, false, FaultCounts { ensemble_changes: 2, ..OLD_DISK });
