@@ -19,4 +19,5 @@ The same change reads a restored shard's own states between an older survivor's 
 
 **Cost.** If the release of a restored cluster follows a forced recovery, it now needs `compare-messages` too. Such a cluster cannot repeat its restore for a shard that the recovery has emptied, and uses `restore-shard`.
 
-**Test.** `recovered_messages::recovery_from_a_survivor_that_missed_a_release_settles_both_losses` and `survivor_that_missed_the_release_of_its_restored_cluster_is_compared`. No test has a first loss by `restore-shard`.
+**Test.** `recovered_messages::recovery_from_a_survivor_that_missed_a_release_settles_both_losses`, `survivor_that_missed_the_release_of_its_restored_cluster_is_compared` and the seeded
+`random_series_of_recoveries_leaves_each_transfer_complete_or_absent_or_listed`. Ledger `shard_restore::forced_recovery_from_a_survivor_that_missed_the_release_of_a_restore_is_settled` has real processes.

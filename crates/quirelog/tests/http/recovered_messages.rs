@@ -551,3 +551,49 @@ async fn random_recoveries_leave_each_transfer_complete_or_absent_or_listed() {
     }
     assert!(redelivered_count > 0 && listed_count > 0);
 }
+
+/// A survivor is from before the comparison, from before the release, or from after it.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_series_of_recoveries_leaves_each_transfer_complete_or_absent_or_listed() {
+    for seed in 0..3 {
+        let (mut random, mut fixture) = (StdRng::seed_from_u64(seed), Fixture::start().await);
+        let (mut ids, mut listed_ids) = (Vec::new(), BTreeSet::new());
+        let mut copies = [0, 1].map(|shard| vec![fixture.copy_shard(shard)]);
+        let mut start_transfers = async |fixture: &Fixture, random: &mut StdRng| {
+            for _ in 0..3 {
+                let [sender, target] = [(); 2].map(|()| fixture.sessions.choose(random).unwrap());
+                ids.push(format!("t{}", ids.len()));
+                fixture.start_workflow(sender, ids.last().unwrap(), "transfer", json!(target)).await;
+            }
+        };
+        for _ in 0..3 {
+            start_transfers(&fixture, &mut random).await;
+            fixture.wait_until_idle().await;
+            let shards = *[&[0][..], &[1], &[0, 1]].choose(&mut random).unwrap();
+            let mut take_survivor = |shard: &u16| {
+                let copies = std::mem::take(&mut copies[usize::from(*shard)]);
+                copies.choose(&mut random).unwrap().clone()
+            };
+            fixture.recover_shards(Vec::from_iter(shards.iter().map(&mut take_survivor))).await;
+            let mut copy_shards = |fixture: &Fixture| {
+                shards.iter().for_each(|shard| copies[usize::from(*shard)].push(fixture.copy_shard(*shard)));
+            };
+            copy_shards(&fixture);
+            start_transfers(&fixture, &mut random).await;
+            let report = fixture.compare_messages().await;
+            fixture.backup.wait_for_backup().await;
+            copy_shards(&fixture);
+            assert_eq!((&report["unchecked"], &report["lost_targets"]), (&json!([]), &json!([])), "seed {seed}");
+            listed_ids.extend(list_lost_inputs(&report));
+            fixture.release_workflows(&report).await;
+            copy_shards(&fixture);
+        }
+        let items = fixture.list_items().await;
+        for id in ids {
+            let counts =
+                ["debit", "credit"].map(|kind| items.iter().filter(|item| **item == format!("{kind} {id}")).count());
+            let is_allowed = matches!(counts, [0, 0] | [1, 1]) || (counts == [0, 1] && listed_ids.contains(&id));
+            assert!(is_allowed, "seed {seed}: {id} has {counts:?}, and the reports have {listed_ids:?}");
+        }
+    }
+}

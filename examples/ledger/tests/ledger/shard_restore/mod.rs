@@ -549,6 +549,39 @@ async fn messages_of_a_forced_recovery_are_delivered_again_or_listed() -> Result
     Ok(())
 }
 
+#[tokio::test]
+async fn forced_recovery_from_a_survivor_that_missed_the_release_of_a_restore_is_settled() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    let (restored, intact) = (fixture.lost[0].clone(), fixture.healthy[0].clone());
+    records::lose_shard(&mut fixture).await?;
+    fixture.restore_shards().await?;
+    restored.start_workflow("paused", "transfer", json!({ "target_ledger": intact.id(), "amount_cents": 22 })).await?;
+    fixture.cluster.wait_for_backup().await;
+    fixture.cluster.wait_for_backup().await;
+    let survivor = fixture.lost_nodes.remove(0);
+    fixture.cluster.kill_node(&survivor)?;
+    wait_until("the release succeeds", async || fixture.cluster.client.release_workflows().await.ok()).await;
+    wait_for_status(&restored, "paused", "completed").await;
+    run_transfer(&intact, "incoming", &restored, 11).await?;
+    fixture.lose_nodes().await?;
+    recover_survivors(&mut fixture.cluster, &fixture.lost_nodes).await?;
+    commit_step(&restored, 0).await?;
+
+    let report = wait_until("the recovered shards answer", async || fixture.restore_shards().await.ok()).await;
+    let sends = report["lost_sends"].as_array().unwrap().iter();
+    let starts = sends.flat_map(|send| send["started_workflows"].as_array().unwrap());
+    assert_eq!(Vec::from_iter(starts.map(|start| &start["is_parent_restored"])), [true], "{report}");
+    fixture.cluster.client.release_workflows().await?;
+    fixture.release_held_sessions(&report).await?;
+    fixture.wait_until_transfers_end().await;
+    let expected_transfers = [
+        (describe_transfer(&intact, "incoming"), vec![-11, 11]),
+        (describe_transfer(&restored, "paused"), vec![-22, 22]),
+    ];
+    assert_eq!(fixture.read_transfers().await?, expected_transfers.into());
+    Ok(())
+}
+
 /// Follows the runbook of a forced recovery.
 async fn recover_survivors(cluster: &mut TestCluster, lost_names: &[String]) -> Result<()> {
     let find_value = |node: &quirelog_testkit::Node, option: &str| {
