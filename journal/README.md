@@ -24,6 +24,7 @@ An entry's area follows from the words in its file name.
 - [Records of the latest upload in a versioned bucket](rotating-backup-records.md)
 - [Restoring one session in place](session-restore.md)
 - [Restoring one shard in place](shard-restore.md)
+- [What a restore cannot settle](what-a-restore-cannot-settle.md)
 
 ### Clients and the HTTP API
 
@@ -76,6 +77,7 @@ An entry's area follows from the words in its file name.
 - [One busy ledger: what binds it, and its tail](busy-ledger.md)
 - [Transactions on one busy row](contended-rows.md)
 - [Contended transaction functions](contended-transactions.md)
+- [Contradictions in the manual of 0.4.0](contradictions-in-the-manual.md)
 - [Coordinating hundreds of serving processes](coordination-at-scale.md)
 - [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
 - [The types of Django's expressions](django-value-types.md)
@@ -226,35 +228,21 @@ An entry's area follows from the words in its file name.
 - [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
 - [In an outage of the bucket, the backup drops acknowledged steps](bug-bucket-outage-drops-backup-history.md)
 - [A cancellation never interrupted a loop of send steps](bug-cancellation-never-interrupts-send.md)
-- [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
-- [A burst of clones fails when a slot moves](bug-clone-fails-when-its-owner-is-removed.md)
 - [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
 - [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
-- [After a cluster change, `/readyz` lists healthy shards as unavailable](bug-cluster-change-degrades-readiness.md)
-- [The console shows stale or misleading results](bug-console-shows-stale-or-wrong-state.md)
 - [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
 - [A damaged segment leaves a lost shard unrestorable](bug-damaged-segment-blocks-shard-restore.md)
 - [One damaged session holds all workflows of its restored shard](bug-damaged-session-blocks-shard-release.md)
 - [Deleted rows stay in the journal's replies, and so in exports](bug-deleted-rows-stay-in-journal-replies.md)
 - [The SQL of a Django product grew exponentially](bug-django-product-sql-grew-exponentially.md)
 - [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
-- [Half of a transfer committed after Drizzle's rollback](bug-drizzle-statement-after-rollback.md)
-- [Store nodes that return to an earlier `--runtime-dir` count as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
+- [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
 - [A restore to the backup's earliest time can be refused](bug-earliest-backup-time-is-refused.md)
-- [After an early `ANALYZE`, the foreign key check scans the child table](bug-early-analyze-makes-foreign-key-check-scan.md)
-- [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md)
-- [While the cache directory blocks writes, one large step stops its session](bug-frozen-cache-stops-session.md)
-- [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
-- [An interrupted `restore-shard` whose cut expires holds the shard's workflows for good](bug-interrupted-shard-restore-holds-workflows.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
 - [`PRAGMA foreign_keys = OFF` has no effect in two libSQL clients](bug-libsql-foreign-keys-pragma-does-not-last.md)
-- [`libsql` for Node reports every failed commit as `cannot rollback`](bug-libsql-node-hides-failed-commit.md)
-- [Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`](bug-libsql-overload-is-not-busy.md)
-- [A libSQL script loses its valid statements if a later one violates a deferred key](bug-libsql-script-loses-statements-before-deferred-key.md)
 - [A libSQL URL without its final slash reaches another session if the id ends with `/db`](bug-libsql-url-reaches-shorter-id.md)
 - [After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction](bug-libsql-writes-join-abandoned-transaction.md)
-- [A serving process of 0.4.0 cannot release a recovery without a backup](bug-old-server-cannot-release-recovery.md)
 - [One kill during a step pauses a workflow that an earlier kill made a suspect](bug-one-kill-pauses-workflow.md)
 - [A batch whose deferrals overlapped was never cancelled](bug-overlapping-deferrals-lose-cancellation.md)
 - [Dropping a parent table before its cascading child is refused](bug-parent-dropped-before-child-is-refused.md)
@@ -263,42 +251,28 @@ An entry's area follows from the words in its file name.
 - [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A read of an absent ledger returned a seeded id that never existed](bug-preview-shows-values-that-never-commit.md)
 - [A bug in a Python task was only logged](bug-python-bug-in-task-is-only-logged.md)
-- [Python's long requests hang after a serving process loses power](bug-python-call-hangs-after-power-loss.md)
+- [Earlier references to Python's clock escaped the guards](bug-python-earlier-references-escape-guards.md)
 - [A Python workflow paused for a failure that it had discarded](bug-python-handled-failure-pauses.md)
 - [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
-- [A refused release has delivered an outdated plan](bug-refused-release-delivers-outdated-plan.md)
-- [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
-- [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
-- [Requests that queue for a session's lock fail one after another](bug-requests-fail-in-turn.md)
-- [A healthy process passes on the refusal of one that is starting](bug-restart-passes-on-refusal.md)
-- [A session restore lost the signals of a workflow that had continued as new](bug-restore-loses-signals-silently.md)
-- [A shard restore's report calls restored senders of 0.3.0 `(lost)`](bug-restore-report-calls-restored-senders-lost.md)
 - [A restored cluster refuses the start of a worker's workflow until a worker connects](bug-restored-cluster-lacks-worker-names.md)
 - [After a shard's restore, a message with another position and another target does not pause](bug-restored-sender-shifts-its-message.md)
 - [After a shard's restore, a transfer was credited twice](bug-restored-shard-repeats-changed-message.md)
 - [The round-trip check missed two changes, and refused outputs that lose nothing](bug-round-trip-check-misses-values.md)
-- [The Rust client's `statement_index` counts deferred statements](bug-rust-statement-index-counts-deferred-statements.md)
+- [A Rust replay accepts a message in another order](bug-rust-message-hash-ignores-order.md)
 - [Three threads passed one `select_for_update`](bug-select-for-update-held-no-lock.md)
 - [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
-- [With `--accept-unlisted`, a session restore loses the signals of earlier runs](bug-session-restore-loses-signals-of-earlier-runs.md)
 - [A session restore refuses a state that is seconds old as expired](bug-session-restore-refuses-recent-state.md)
-- [A tokio timer inside `Shared` neither expires nor pauses its workflow](bug-shared-timer-never-expires.md)
-- [One ledger's slow exports blocked all other exports of its shard](bug-slow-exports-block-other-sessions-exports.md)
-- [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
 - [A sleeping `sql_script` updated the wrong row after the upgrade](bug-stored-script-binds-other-values.md)
-- [A survivor from before a release loses or doubles a credit](bug-survivor-from-before-release-misses-messages.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
 - [A TypeScript transaction got the later values of its arguments](bug-typescript-arguments-change-before-step.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
-- [A losing function hides the unawaited steps of a TypeScript workflow (open)](bug-typescript-race-loser-hides-unawaited-steps.md)
+- [A losing function hid the unawaited steps of a TypeScript workflow](bug-typescript-race-loser-hides-unawaited-steps.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
-- [Three unusual schemas of imported files are handled badly](bug-unusual-schemas-of-imported-files.md)
 - [An upgrade paused workflows that began after a restore](bug-upgrade-marks-workflows-of-restored-cluster.md)
 - [The upgrade exchanged keys in a journal that acb5a70 had continued behind an unrecorded marker](bug-upgrade-swaps-keys-behind-marker.md)
 - [A shard waits for its third node although two intact ones are up](bug-wait-for-a-third-node.md)
-- [A worker can signal a `sql_script` in its target sessions](bug-worker-signals-sql-script.md)
 - [A rolled-back savepoint started the workflow that came first in it](bug-workflow-start-preceded-lazy-savepoint.md)
 
 ## Ended bugs
@@ -359,11 +333,13 @@ An entry's area follows from the words in its file name.
 - [A session restore to a state of 0.3.0 changed keys and repeated messages](bug-restore-across-the-upgrade.md)
 - [A restore after a forced recovery deleted the backup of the lost steps](bug-restore-expires-lost-history.md)
 - [A restore never finished under `SlowDown`](bug-restore-fails-under-slow-down.md)
+- [A session restore lost the signals of a workflow that had continued as new](bug-restore-loses-signals-silently.md)
 - [A restore mixed two histories after a forced recovery](bug-restore-mixes-histories.md)
 - [A restore reported success with an older state](bug-restore-of-an-older-state.md)
 - [An interrupted restore did not name the sessions that it left out](bug-restore-omission-unreported.md)
 - [An interrupted restore opened some shards, and then could not finish](bug-restore-opens-some-shards.md)
 - [A restore failed with the default file limit, and on a slow link](bug-restore-overloads-its-link.md)
+- [A shard restore's report calls restored senders of 0.3.0 `(lost)`](bug-restore-report-calls-restored-senders-lost.md)
 - [A purge in a restored cluster erased a live session from the backup](bug-restore-starts-below-a-tombstone.md)
 - [Cuts with wrong times misled a restore to a time](bug-restore-trusts-wrong-cut-times.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [After a restore, a call was `not_run` although its callee had paid](bug-restored-call-reports-not-run.md)
@@ -383,6 +359,7 @@ An entry's area follows from the words in its file name.
 - [A second session restore ran a cancelled payment](bug-second-restore-reruns-cancelled-workflow.md)
 - [A segment in flight outlived a backup that was turned off](bug-segment-outlives-a-disabled-backup.md)
 - [A session restore to a time in a lost history dropped a credit, or broke the session](bug-session-restore-into-lost-history.md)
+- [With `--accept-unlisted`, a session restore loses the signals of earlier runs](bug-session-restore-loses-signals-of-earlier-runs.md)
 - [A session's restore lost or repeated work without saying so](bug-session-restore-silent-results.md)
 - [A shard restore read the other shards' backlog once for each batch](bug-shard-restore-reads-quadratic-bytes.md)
 - [A shorter retention did not end the older history](bug-shorter-retention-keeps-history.md) (see [discarding history on request](discarding-history.md))
@@ -392,6 +369,7 @@ An entry's area follows from the words in its file name.
 - [Timers ended the checks of a restored workflow too early](bug-timers-end-restore-mark.md)
 - [Two restores of one backup have the same timeline](bug-two-restores-share-a-timeline.md)
 - [One lost response stopped the backup for minutes](bug-unanswered-upload-stalls-backup.md)
+- [The undo of a session restore asked for a decision on steps that it had](bug-undone-restore-counts-pruned-steps.md)
 - [A time between distant cuts can select a later vacuum (no wrong rows)](bug-vacuum-between-distant-cuts.md)
 - [`verify --all-history` reported a missing segment after the backup was turned off and on](bug-verify-after-backup-is-turned-on.md)
 - [`backup verify --at` failed on an intact copy of a live backup](bug-verify-fails-on-copy-of-live-backup.md)
@@ -428,6 +406,7 @@ An entry's area follows from the words in its file name.
 - [A Python worker ignored SIGTERM](bug-python-worker-ignores-sigterm.md)
 - [A slow request committed a minute after its token was revoked](bug-request-committed-after-revocation.md)
 - [Steps were acknowledged by another cluster](bug-request-reaches-another-cluster.md)
+- [Requests that queue for a session's lock fail one after another](bug-requests-fail-in-turn.md)
 - [Deletes and large steps waited far over 30 s for a shard without a quorum](bug-requests-outwait-lost-quorum.md)
 - [The Rust client could not read a workflow whose output has `1e400`](bug-rust-client-cannot-read-output.md)
 - [Python bound a set of parameters in hash order](bug-set-of-parameters.md)
@@ -445,6 +424,7 @@ An entry's area follows from the words in its file name.
 - [A hold missed a receipt object that was replaced while it was read](bug-hold-misses-replaced-receipt.md)
 - [A bucket that failed some requests kept a rebooted cluster down](bug-hold-under-bucket-errors.md)
 - [Messages that are no repeats are held again and again after a move from 0.2.0](bug-holds-recur-after-a-move.md) (see [holding an imported session](held-imports.md))
+- [An interrupted `restore-shard` whose cut expires holds the shard's workflows for good](bug-interrupted-shard-restore-holds-workflows.md)
 - [A purge of a lost history deleted packs that the new backup named](bug-late-purge-after-recovery.md) (see [the upgrade](../docs/upgrades.md))
 - [On SeaweedFS the backup could not be read](bug-listing-marker-outside-prefix.md)
 - [Lost nodes with a majority of only the control group acknowledged changes](bug-lost-control-majority-acknowledges-changes.md)
@@ -454,6 +434,7 @@ An entry's area follows from the words in its file name.
 - [One lost reply from the bucket prolonged a hold by 30 s](bug-lost-reply-prolongs-a-hold.md)
 - [One lost reply from the bucket stalled the marker for 30 s](bug-lost-reply-stalls-the-marker.md)
 - [After two forced recoveries, an LSN selected the lost history](bug-lsn-after-two-recoveries.md)
+- [A serving process of 0.4.0 cannot release a recovery without a backup](bug-old-server-cannot-release-recovery.md)
 - [`migrate-all` skipped sessions whose migration a forced recovery had lost](bug-progress-file-outlives-recovery.md)
 - [Receipt objects accumulated in a slow bucket](bug-receipt-objects-accumulate.md)
 - [A restore could not be repeated if a forced recovery had undone it in one shard](bug-recovered-shard-awaits-finished-restore.md)
@@ -483,6 +464,7 @@ An entry's area follows from the words in its file name.
 - [A workflow that 0.2.0 resumed was held again in mid-run](bug-stale-hold-after-a-rollback.md)
 - [Lost nodes answered listings and status requests during an outage](bug-status-from-lost-nodes.md)
 - [Restored disks behind a lagging marker lost steps silently](bug-steps-behind-the-marker.md) (see [stated assumption](../docs/guarantees.md#restored-store-disks-are-declared))
+- [A survivor from before a release loses or doubles a credit](bug-survivor-from-before-release-misses-messages.md)
 - [A survivor that the recovered map lacked never became a member](bug-survivor-missing-from-the-map.md)
 - [Two restored disks beside a lagging third skipped the hold](bug-two-restored-disks.md)
 - [Copies of a TypeScript transaction's arguments committed wrong values](bug-typescript-argument-copies-lose-identity.md)
@@ -506,6 +488,7 @@ An entry's area follows from the words in its file name.
 - [An import that was progressing failed on a slow link](bug-import-fails-on-slow-link.md)
 - [An import grew a session until its export was refused](bug-import-grows-export-past-the-limit.md)
 - [An import that overlapped a delete got `unavailable`](bug-import-overlapping-a-delete.md)
+- [After the import of an old export, a repeated message ran again](bug-import-repeats-pruned-message.md)
 - [The import of a small file did not end](bug-import-runs-endless-view.md)
 - [An imported call waited without end for a target that a recovery had lost](bug-imported-call-outwaits-lost-target.md)
 - [A caller that was imported before its target waited up to a day](bug-imported-call-waits-for-its-age.md)
@@ -538,8 +521,10 @@ An entry's area follows from the words in its file name.
 - [A rollback resumed an imported workflow that had paused](bug-rollback-resumes-imported-workflow.md) (see [holding an imported session](held-imports.md))
 - [A `SELECT` through a driver created an erased ledger again](bug-select-recreated-erased-ledger.md)
 - [After a shard restore, the objects of deleted sessions stay for good](bug-shard-restore-keeps-deleted-session-objects.md)
+- [One ledger's slow exports blocked all other exports of its shard](bug-slow-exports-block-other-sessions-exports.md)
 - [A step that waited behind an import ignored the file's breaking migration](bug-step-behind-import-ignores-breaking-migration.md)
 - [A time during an outage selected a session that was imported later](bug-time-in-an-outage-selects-later-import.md)
+- [Three unusual schemas of imported files were handled badly](bug-unusual-schemas-of-imported-files.md)
 - [A client's write recreated, empty, a session that a restore had left out](bug-write-recreates-omitted-session.md) (see [the upgrade](../docs/upgrades.md))
 
 ### SQL and migrations
@@ -552,7 +537,9 @@ An entry's area follows from the words in its file name.
 - [One tenant's crashing migration failed every tenant's migration of that number](bug-crashing-migration-failed-other-tenants.md)
 - [DDL reported changed rows](bug-ddl-reports-changed-rows.md)
 - [The refusal during a Drizzle rollback hit correct statements](bug-drizzle-refusal-hits-correct-statements.md)
-- [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
+- [Half of a transfer committed after Drizzle's rollback](bug-drizzle-statement-after-rollback.md)
+- [After an early `ANALYZE`, the foreign key check scans the child table](bug-early-analyze-makes-foreign-key-check-scan.md)
+- [An UPDATE of a tree with an expression index committed an orphan](bug-expression-index-hides-orphan.md)
 - [With rusqlite's `extra_check`, every DDL step failed](bug-extra-check-breaks-ddl.md)
 - [No FTS5 option could be set](bug-fts5-option-refused.md)
 - [Harmless steps scan the tables with foreign keys](bug-harmless-step-scans-tables.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
@@ -561,6 +548,7 @@ An entry's area follows from the words in its file name.
 - [A DELETE committed an orphan if the parent's `PRIMARY KEY` clause had its own collation](bug-key-collation-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [`libsql` for Node committed half a transaction](bug-libsql-prepared-statement-committed-half.md)
 - [A libSQL script of 2.6 MB hung a worker thread for minutes](bug-libsql-script-hung-its-process.md)
+- [A libSQL script loses its valid statements if a later one violates a deferred key](bug-libsql-script-loses-statements-before-deferred-key.md)
 - [A libSQL script failed with `SQLITE_BUSY` after a part had committed](bug-libsql-script-was-busy-after-commit.md)
 - [`migrate-all` ran during a mixed rollout](bug-migrate-all-ignores-silent-process.md)
 - [A migration that never returned held its session for ever](bug-migration-hangs.md)
@@ -572,16 +560,19 @@ An entry's area follows from the words in its file name.
 - [A registered migration ran scripts that a step refuses](bug-registered-migration-misread-script.md)
 - [An imported violation that was deleted and inserted again hid a new orphan](bug-reinserted-violation-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A release without migrations ignored a breaking one](bug-release-without-migrations-ignores-breaking.md)
+- [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
 - [An UPDATE that replaced its row's parent committed an orphan and a corrupt index](bug-replace-commits-orphan-and-corrupt-index.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A step with REPLACE got `invalid_database` on an intact session](bug-replace-reports-invalid-database.md)
 - [An imported violation that returned with a replaced parent table hid a new orphan](bug-replaced-parent-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A rolled-back savepoint kept a write or a workflow start](bug-rolled-back-savepoint-kept-its-effects.md)
 - [The check of written rows made a reload quadratic](bug-row-check-is-quadratic.md)
 - [`set_db_config` and `blob_open` bypassed the sandbox](bug-rusqlite-methods-bypass-the-sandbox.md)
+- [The Rust client's `statement_index` counts deferred statements](bug-rust-statement-index-counts-deferred-statements.md)
 - [Schema changes committed orphan rows](bug-schema-change-commits-orphan-rows.md)
 - [`quirelog sql` committed half of a truncated script that began with SAVEPOINT](bug-script-with-open-savepoint.md)
 - [`quirelog sql` committed an unpaired BEGIN, and refused one kind of dump](bug-sql-command-misreads-scripts.md)
 - [Long or deep SQL overflowed the stack and ended serving processes](bug-sql-overflows-stack.md)
+- [A statement without a loop ignored the step timeout](bug-statement-without-loop-ignores-timeout.md)
 - [The check of written rows missed a child that stores its key as text](bug-text-key-hides-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A save of one row scanned the ledger](bug-tree-save-scans-ledger.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A trigger that fired during COMMIT ran outside the sandbox and the timeout](bug-trigger-at-commit-escapes-sandbox.md)
@@ -598,10 +589,14 @@ An entry's area follows from the words in its file name.
 - [The automatic budget ignored the smallest disk](bug-automatic-budget-ignored-a-disk.md)
 - [In a bucket outage, a large ledger's workflows stopped those of hot sessions](bug-bucket-outage-fills-the-worker.md)
 - [The budget of a closure skipped a small invoice](bug-capture-budget-skips-small-data.md)
+- [A jump of the clock during a zone's outage stopped all workflows](bug-clock-check-asks-one-zone.md)
 - [A replay saw another clock after an entry that filled the buffer](bug-clock-differs-after-full-buffer.md)
+- [A burst of clones fails when a slot moves](bug-clone-fails-when-its-owner-is-removed.md)
 - [A clone repaired a malformed session, and kept its forged tables](bug-clone-repaired-malformed-source.md)
+- [After a cluster change, `/readyz` lists healthy shards as unavailable](bug-cluster-change-degrades-readiness.md)
 - [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
 - [Concurrent wakes livelocked, and took gigabytes outside the budgets](bug-concurrent-wakes-swamp-the-bucket.md)
+- [The console shows stale or misleading results](bug-console-shows-stale-or-wrong-state.md)
 - [A time omitted a correctly timed step that followed one from a fast clock](bug-corrected-clock-omits-steps.md)
 - [A command died of SIGSEGV at its exit](bug-crash-at-exit.md)
 - [The DB-API driver refused a `deque` of parameters](bug-dbapi-refused-deque.md)
@@ -609,10 +604,13 @@ An entry's area follows from the words in its file name.
 - [After a delete under a fast clock, a time selected the deleted session](bug-delete-time-from-a-fast-clock.md)
 - [A delete timed out in the Rust client while the bucket was slow](bug-delete-times-out-on-slow-bucket.md)
 - [A deleted key stayed in exports and clones after a vacuum](bug-deleted-key-stayed-in-statistics.md)
+- [All sessions had the `Site` of the first](bug-django-current-site-was-shared.md)
 - [Django answered 0 for a function of an empty `in` list](bug-django-empty-operand-gave-zero.md)
 - [A generated decimal took a value that Django could not read](bug-django-generated-decimal-was-unreadable.md)
+- [Django's JSON values lost their type](bug-django-json-values-lose-their-type.md)
 - [A Prefetch bound a shared QuerySet to one ledger](bug-django-prefetch-binds-shared-queryset.md)
 - [Django's relations and iterators still wrote to another ledger](bug-django-relations-wrote-to-other-ledger.md)
+- [A renamed Django field broke its table's rebuilds](bug-django-rename-breaks-rebuild.md)
 - [A text literal in a Django filter matched nothing](bug-django-text-literal-matched-nothing.md)
 - [Django stored wrong amounts and dates](bug-django-wrong-values.md)
 - [A drained serving process took slots again](bug-drain-forgotten.md)
@@ -623,10 +621,12 @@ An entry's area follows from the words in its file name.
 - [A transaction function waited for over 100 s behind unrelated ones](bug-function-waits-for-all-turns.md)
 - [A gap in an overload excluded serving processes](bug-gap-in-overload-excludes-servers.md)
 - [A hash's names missed some new fields, and hid a replaced key](bug-hash-names-miss-fields-and-hide-keys.md)
+- [A slow bucket overflows the hedge delay](bug-hedge-delay-overflows.md)
 - [A hung transaction kept the memory of all sessions that closed with it](bug-hung-transaction-keeps-closed-sessions.md)
 - [Idle readers of five ledgers made another ledger's read-only transactions fail](bug-idle-readers-release-other-sessions-views.md)
 - [A payment took another one's key by an incomplete hash](bug-incomplete-hash-identifies-step.md)
 - [A forged libSQL baton made a serving process allocate gigabytes](bug-libsql-baton-exhausted-memory.md)
+- [Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`](bug-libsql-overload-is-not-busy.md)
 - [A lost reply reported a live session as deleted](bug-live-session-reported-deleted.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [The checks of losers broke correct programs](bug-loser-checks-break-correct-programs.md)
 - [A ledger that served normally dropped out of the backup](bug-lost-index-omits-session.md)
@@ -646,16 +646,19 @@ An entry's area follows from the words in its file name.
 - [`query-all` omitted live sessions without an error](bug-query-all-omits-live-session.md)
 - [The previous release took a recorded refusal for a success](bug-refusal-reads-as-success.md)
 - [A change that was refused with `not_committed` took effect later](bug-refused-change-takes-effect.md) (see [the upgrade that stops all nodes](one-stop-upgrade.md#a-sequenced-set-version))
+- [A refused release has delivered an outdated plan](bug-refused-release-delivers-outdated-plan.md)
 - [A wake that found no room for its whole read took a round trip for each block](bug-refused-whole-read-is-never-retried.md)
 - [A quote in a regular expression hid a captured variable](bug-regex-hides-captured-variable.md)
 - [A closure's SQL function corrupted another session's index](bug-registered-function-changed-other-sessions.md)
 - [After a session's restore, a step took the key of another function](bug-rerun-takes-key-of-other-function.md)
 - [After a session restore, reruns ran out of order](bug-reruns-out-of-order.md)
 - [A restart moved an acknowledged record behind a collection's cursor](bug-restart-moved-a-record-behind-the-cursor.md)
+- [A healthy process passes on the refusal of one that is starting](bug-restart-passes-on-refusal.md)
 - [A schedule lost an occurrence in a daylight saving gap that ends at midnight](bug-schedule-skips-gap-before-midnight.md)
 - [`select_for_update` outside `atomic` neither locked nor failed](bug-select-for-update-outside-block.md)
 - [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
 - [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
+- [With slow fsyncs, a group never elected a leader](bug-slow-fsync-prevents-election.md)
 - [A function that paused for over 750 ms, or a client's for over 40 ms, never committed on a busy row](bug-slow-function-starves.md)
 - [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
 - [A stopped duplicate process made the next failure stop a shard](bug-stopped-duplicate-stops-shard.md)
@@ -681,10 +684,12 @@ An entry's area follows from the words in its file name.
 - [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
 - [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
 - [A Django update stored one random value in all rows](bug-django-update-stored-one-random-value.md)
+- [Store nodes that returned to an earlier `--runtime-dir` counted as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
 - [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
 - [Five replicas stopped where three would not, beside two dead nodes](bug-five-replicas-stop-beside-two-dead-nodes.md)
 - [Founding nodes with different options lost acknowledged steps](bug-founders-with-different-options.md) (see [the comparison of replicas](state-hashes.md))
 - [A kill lost the last lines of a log file](bug-kill-loses-log-lines.md)
+- [`libsql` for Node reports every failed commit as `cannot rollback`](bug-libsql-node-hides-failed-commit.md)
 - [A missing log file was not counted as a loss](bug-missing-log-file-is-no-loss.md)
 - [One machine's wrong clock pruned idempotency keys](bug-one-machine-outvotes-store-clocks.md)
 - [Parity turned read errors into damage](bug-parity-turns-read-errors-into-damage.md)
@@ -723,6 +728,7 @@ An entry's area follows from the words in its file name.
 - [Large steps failed after the cache directory was deleted](bug-deleted-cache-fails-large-steps.md)
 - [A Django instance or `QuerySet` wrote to another ledger](bug-django-object-wrote-to-other-ledger.md)
 - [Large steps failed for good after the cache's disk had failed](bug-failed-cache-disk-fails-large-steps.md)
+- [While the cache directory blocks writes, one large step stops its session](bug-frozen-cache-stops-session.md)
 - [Large steps failed while the cache's disk was full](bug-full-cache-fails-large-steps.md)
 - [A full hot tier refused the repeat of a committed request](bug-full-hot-tier-refuses-repeat.md)
 - [A gateway's 404 counted as a missing object](bug-gateway-404-counts-as-absence.md)
@@ -736,6 +742,7 @@ An entry's area follows from the words in its file name.
 - [After an outage, a session stayed locked for as long again](bug-outage-doubles-upload-timeout.md)
 - [SIGTERM during a cold read logged a panic](bug-panic-at-exit-during-cold-read.md)
 - [Tails that snapshots pinned kept a shard full](bug-pinned-tails-keep-shard-full.md)
+- [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [Two of three ready nodes elected no leader after a crash that followed a growth](bug-restart-forgets-a-promotion.md)
 - [Short tails of many small ledgers kept a shard full](bug-short-tails-keep-shard-full.md)
 - [A bucket latency of 1 s failed nearly every cold read](bug-slow-bucket-fails-cold-reads.md)
@@ -756,6 +763,7 @@ An entry's area follows from the words in its file name.
 
 ### Workflows
 
+- [A burst of calls on an idle `AsyncClient` stayed unsent, or used up the descriptors](bug-async-calls-queue-behind-a-handshake.md)
 - [A buffered signal hid a timeout from the check of a retry](bug-buffered-signal-hides-timeout.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A raced call is sent before the pause for its missed deadline](bug-call-precedes-deadline-pause.md) (see [calls with a deadline](call-deadlines.md))
 - [A call waited without end for a target that had lost all its workflows](bug-call-waits-for-target-without-workflows.md)
@@ -766,6 +774,7 @@ An entry's area follows from the words in its file name.
 - [Django could not rebuild some tables of 0.4.0](bug-django-schema-called-server-functions.md)
 - [One fast clock refused the retry of a workflow that had just failed](bug-fast-clock-refuses-retry.md)
 - [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md) (see [engine-owned branches](engine-owned-branches.md))
+- [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A keyed start from before `set-version` runs again after a later delete](bug-keyed-start-before-set-version.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [A listing that lagged refused the start of a serving process during an upgrade](bug-lagging-listing-refuses-start.md)
 - [A signal that was sent after its timeout was accepted](bug-late-signal-beats-timeout.md)
@@ -773,9 +782,11 @@ An entry's area follows from the words in its file name.
 - [A version marker in one branch swapped the steps of two branches](bug-marker-swaps-steps.md)
 - [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A new optional field paused every sleeping workflow](bug-new-field-pauses-workflows.md)
+- [A worker does not start on Node.js 24](bug-node-24-worker-does-not-start.md)
 - [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md) (see [engine-owned branches](engine-owned-branches.md))
 - [Polling workflows of one session stopped all others](bug-polling-workflows-fill-the-worker.md)
 - [A power loss just after a start left a torn batch in the log](bug-power-loss-during-start.md)
+- [Python's long requests hang after a serving process loses power](bug-python-call-hangs-after-power-loss.md)
 - [A Python attempt succeeded with part of its input](bug-python-eviction-under-running-attempt.md)
 - [A wait beside the failure of `asyncio.gather` took a signal](bug-python-gather-loser-takes-signal.md)
 - [Python's messages and outputs changed values silently](bug-python-message-changes-value.md)
@@ -799,6 +810,7 @@ An entry's area follows from the words in its file name.
 - [A retry missed a past deadline that applied under a condition](bug-retry-misses-conditional-deadline.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A sleep for the time until a missed deadline causes no pause](bug-retry-misses-remaining-time.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A retry still exchanged results after some shared steps](bug-retry-misses-shared-step.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
+- [Retry now was accepted for a dropped step](bug-retry-now-accepts-dropped-step.md)
 - [A retry was refused although the raced reply had arrived in time](bug-retry-refuses-timely-reply.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A retry of joins with wide phases was refused](bug-retry-refuses-wide-joins.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A retry exchanged the results of branches that had awaited a shared step](bug-retry-reorders-shared-branches.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
@@ -810,6 +822,7 @@ An entry's area follows from the words in its file name.
 - [One unreadable session stopped every search and `retry-all`](bug-search-stops-at-unreadable-session.md)
 - [A second cancellation was lost at `continue_as_new`](bug-second-cancellation-lost.md)
 - [`tokio::select!` stalled a workflow in `TestEngine`](bug-select-stalls-in-test-engine.md)
+- [A tokio timer inside `Shared` neither expired nor paused its workflow](bug-shared-timer-never-expires.md)
 - [A slow transaction repeated the external calls that its workflow held](bug-slow-transaction-repeats-held-attempts.md)
 - [A retried call took the resent reply to its earlier failure](bug-stale-reply-fails-retried-call.md)
 - [A start with a random key read a cold page of the key index](bug-start-reads-cold-key-index.md)
@@ -824,10 +837,12 @@ An entry's area follows from the words in its file name.
 - [A TypeScript attempt's result went to a former owner](bug-typescript-attempt-result-goes-to-former-owner.md)
 - [The loser of a TypeScript race takes a signal (open)](bug-typescript-race-loser-takes-signal.md)
 - [A TypeScript external call failed although it had succeeded](bug-typescript-successful-attempt-fails.md)
+- [Calls that nobody polled blocked the Rust client's throttle](bug-unpolled-calls-block-the-throttle.md)
 - [An error whose message could not be read hung its attempt or ended the worker](bug-unprintable-error-in-attempt.md)
 - [In a UTF-16 session, a wait for a signal could spin or miss its signal](bug-utf16-signal-order.md)
 - [In a UTF-16 session, a keyed start ran again after a delete](bug-utf16-start-key.md)
 - [Concurrent branches took each other's journal entries after a cancellation](bug-wake-order-swaps-steps.md)
 - [A join of over 2,048 streams replayed in another order than it ran](bug-wide-join-replay-order.md)
+- [A worker could signal a `sql_script` in its target sessions](bug-worker-signals-sql-script.md)
 - [At the size limit, the engine's own records blocked replies, steps and cancellations](bug-workflow-records-at-size-limit.md)
 - [One wrong clock fired or delayed timers by hours](bug-wrong-clock-moves-timers.md)
