@@ -30,7 +30,7 @@ Each grant of credit carries the flag, so the ordinary commit path gains one rel
 These were compared on paper. Within a process, waiting commits take turns of 64 KiB, so a small step does not wait behind a large one. A staged commit, and so an import or a clone, takes no credit.
 It asks the shard first, and pays for its whole image, which is what the archiver uploads. That is one more round trip for each.
 
-A commit proceeds after 4 s in any case. Without that bound, clients that offer more than the minimum during an outage would see timeouts, which is a step that fails for the backup's sake.
+A commit at first proceeded after 4 s in any case; it [now waits longer while uploads proceed](bug-bucket-outage-drops-backup-history.md), and the limit of 1,024 images is gone. Without that bound, clients that offer more than the minimum during an outage would see timeouts, which is a step that fails for the backup's sake.
 So enough concurrent large steps can still outrun a bucket, which the [stated assumption](../docs/guarantees.md#the-bucket-keeps-up-with-the-slowed-steps) says.
 
 ## Tests

@@ -1,15 +1,28 @@
 # In an outage of the bucket, the backup drops acknowledged steps
 
-**Status.** Open.
+**Status.** Fixed for a healthy bucket and for the count of 1,024 images. Two bounds remain, under "Open".
 
 **Found by** an independent model tester of suspected bugs.
 
 **Symptom.** With a hot budget of 40 MiB, four small sessions each rewrote 200 kB 100 times during an outage of 5 s. No step was refused, and 85 of 100 acknowledged LSNs were in a
 listed gap of the backup. With 4 GiB there was none. Eight writers of 1.5 MB caused gaps on a healthy bucket in one of two runs.
 
-**Cause.** [The throttle](backup-backpressure.md) delays a step by at most 4 s (`pace_record` in `crates/pages/src/upload_pacer.rs`). The queue then outgrows the free budget, and
-the shard drops it (`crates/state/src/shard/archive/recording.rs`).
+**The rule.** A gap is accepted only if the bucket is failing and the free hot budget is used up. The first symptom is that case: refusing those steps would make small ledgers depend on the bucket.
+Its expected failure asserted such a refusal, and is deleted; `large_steps_commit_while_the_archiver_is_stopped` asserts the opposite. Three other causes broke the rule.
 
-**Not fixed.** Not yet attempted. Refusing those steps would keep the history, but would make small ledgers depend on the bucket.
+| Cause | Fix | Test, in `crates/pages/tests/owner/backup_backpressure.rs` |
+| --- | --- | --- |
+| [The throttle](backup-backpressure.md) starts at half of the room, and a burst can exceed the other half | A commit that is large for its shard reserves room first (`crates/pages/src/backup_room.rs`). Without room it waits for an upload, unless the queue's start has stood still for 4 s | `burst_above_half_of_a_small_budget_leaves_no_gap_on_a_healthy_bucket` |
+| A throttled commit proceeded after 4 s, so enough writers exceeded any upload rate | It waits for up to 16 s while the queue's start moves | `writers_that_wait_for_over_four_seconds_leave_no_gap_on_a_healthy_bucket` |
+| The shard dropped its queue at 1,024 images of a session | From cluster version 6 it counts none. An acknowledgement removes a session's pins in one update instead of one each, which was quadratic. Each further image of a throttled session waits 1 ms longer, up to 4 s, since every edit visits the pins | `thousands_of_images_of_one_session_leave_no_gap_if_the_budget_has_room` |
 
-**Test.** `known_issue_steps_are_refused_before_the_queue_is_dropped` in `crates/quirelog/tests/http/large_step_bursts.rs`.
+**Rejected, on paper.** A refusal of credit and of staged blobs in the shard would be exact across processes. But the shard has no clock that tells a failing bucket from a busy one, and a denial of credit fails a step.
+
+**Cost.** A large commit sends two more queries, and a process checks one at a time for each shard. On a shard whose room is below eight such commits, they follow the uploads. In an outage one waits 4 s before the first gap, and again every 30 s.
+
+## Open
+
+- A session's pins are one stored value, each with a whole manifest, and a snapshot of the shard sends that value in one frame. So the shard still drops its queue when they reach 48 MiB and 1,024 images.
+  By calculation, a session of 10 packs that runs nothing but such transactions takes over two days to get there, and one of 500 packs about 25 minutes. Storing a pin as the difference from the previous one would end it, and was not built.
+  The expected failure is `known_issue_images_of_a_session_with_many_packs_leave_no_gap` in `crates/state/tests/state/history.rs`.
+- Each process reserves an eighth of the room by itself, so bursts of many processes in the same instant can still exceed a small room. That was found by reading, and has no test.

@@ -7,7 +7,13 @@ although the other replicas have those events. The gap is listed, and no step is
 
 It takes a restart with queued events, or a queue of over 128 MiB. The second became possible when the queue [got all free hot budget](backup-backpressure.md), so a long outage of the bucket exposes gigabytes.
 
-**Not fixed.** It is no assumption, because a design removes it: fetch the events from a peer, as for a damaged hot pack. Replicas cut their chunks at different positions, so that repair needs a request by
-position instead of by key. Nothing was tried.
+**Fix.** The queue knows its holes: a load derives them from the chunks that it finds, and a scrub adds one for each chunk that it discards. The replica asks its peers for them along with its other missing values, but by position,
+because replicas cut their chunks at different positions. A peer answers with the rest of its own chunk, which fills the hole or its first part. Meanwhile `ReadEvents` gets `ValueMissing`, on which the archiver retries.
+Only when every other member has answered without the events does it get `NotFound`.
 
-**Test.** `known_issue_damaged_queue_chunk_of_one_replica_causes_no_gap` in `crates/state/tests/state/history.rs`.
+A hole does not delay a snapshot of the shard, as other missing values do: the backup must not keep a replica from catching up. The receiver then has the hole too, and asks the same way.
+
+**Cost.** One more kind of request between store nodes, sent from cluster version 6. Nothing new is stored. While the only peer with a copy is down, the backup waits instead of recording a gap, until its room is used up.
+
+**Tests.** `damaged_queue_chunk_of_one_replica_causes_no_gap` in `crates/state/tests/state/history.rs`. `damaged_backup_queue_is_restored_from_the_only_intact_replica` and `backup_queue_that_is_damaged_on_every_replica_is_reported_as_gone`
+in `crates/store/tests/store/scenarios/damage.rs`.

@@ -10,4 +10,12 @@ An independent model reader of a test that had failed once with "no complete sta
 
 ## Fix
 
-Open. It was found by reading, and has no expected failure. The status should report the time at which the first cut was confirmed.
+Open. The status should report the time at which the first cut was confirmed. These options were compared on paper:
+
+| Option | Why not |
+| --- | --- |
+| The shard stores that time with each span | It needs a new stored field, and a cut's confirmation can be in the segment after its mark. While one cut exists, `earliest_at` would also follow `latest_at` |
+| The restore takes a cut at its own time | It would include steps that began after `--at` |
+| The status adds a second | A confirmation can take longer |
+
+Nothing is lost, and a time a second later works as a rule. The expected failure is `known_issue_earliest_time_of_the_status_can_be_restored` in `crates/quirelog/tests/http/known_issues.rs`.

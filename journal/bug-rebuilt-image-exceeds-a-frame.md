@@ -20,7 +20,7 @@ Those use no connection. `reply_that_exceeds_a_frame_arrives_directly_and_throug
 On separate processes, a restored session of 80 MiB failed in three of three runs without them, and the restored cluster's backup had no restorable time. With them it opened in two of two.
 
 **Cost and limits.** One kind of response, on connections of version 4. A connection carries one such response at a time, and a second gets `unavailable`, as all did before. The whole tail is in
-the memory of both ends, and must arrive within the request timeout of 10 s. A process of 0.2.0 that gets a part through an upgraded relay cannot decode it, and reconnects until its request times out.
+the memory of both ends. A process of 0.2.0 that gets a part through an upgraded relay cannot decode it, and reconnects until its request times out.
 
-**Still open.** An independent model reviewer opened a restored session of 80 MiB at 100 Mbit/s, but in none of six attempts at 50 Mbit/s. The error says that the frame exceeds the limit, because each retry meets the transfer
-that timed out and still runs. A timeout that each part restarts would fix it, and was not built. The expected failure is `known_issue_reply_that_exceeds_a_frame_arrives_over_a_slow_link`.
+**A slow link.** An independent model reviewer opened a restored session of 80 MiB at 100 Mbit/s, but in none of six attempts at 50 Mbit/s: each retry met the transfer that had timed out and still ran.
+Each part now restarts the timeout of its request. The test is `reply_that_exceeds_a_frame_arrives_over_a_slow_link`.

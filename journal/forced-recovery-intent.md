@@ -47,7 +47,7 @@ Deleting at once was rejected, because the backup and snapshots of the lost hist
 
 At first, a recovery that was requested before the discard and started after it was not refused, and could name deleted packs. A store node never reads the bucket, and a serving process does not learn which generation a
 recovery started from. So the discard gives way instead: `recover-store` on a disk of an earlier generation writes an empty object named for the marker's generation, and the discard refuses while that exists. The recovery raises the generation,
-so nothing has to delete the object. Making the discard skip a generation number was rejected, because it would also void a recovery of current disks that is in progress. Two operators who run both commands in the same second can still pass each other.
+so nothing has to delete the object. Making the discard skip a generation number was rejected, because it would also void a recovery of current disks that is in progress. Both commands in the same second [could pass each other](bug-discard-passes-recovery.md).
 
 ## What stays
 

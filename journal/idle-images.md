@@ -39,6 +39,6 @@ An offloaded ledger's object has about 80 bytes. A hot ledger's has its hot byte
 - The catalog: 30 bytes a ledger and base, or 200 MB a day for a million. The shard also builds it in one command, which visits every session.
 - The sweep lists every object every 15 minutes, one request for each thousand.
 - About 50 bytes of memory for each session and replica, by the types.
-- A lost object is not replaced until its session changes. `verify` reports it.
+- A damaged object is not replaced until its session changes. `verify` reports it. A [missing one is](bug-lost-image-is-not-replaced.md).
 
 **Tests.** quirelog `http/idle_images.rs`. The simulator's `backup` suite reaches the objects, and catches `reuse_outdated_image`.

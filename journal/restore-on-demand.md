@@ -19,6 +19,7 @@ Only the last was built.
 because the others' queues are minutes long.
 
 It is off by default. The steps taken meanwhile are in no backup, since a base needs the whole shard. And if a source that still runs lets the cut expire, the cluster has acknowledged steps and can never finish.
+Neither has a fix within this mode. No consistent cut has those steps before the other sessions are there, and a restore may not write to its source to keep the cut. The steps are on a quorum and can be exported, and the manual asks for a lost or stopped source.
 
 ## Measured
 

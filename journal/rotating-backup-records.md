@@ -17,6 +17,7 @@ that lags or has lost its end, so their readers must find them without a listing
 Successive writers choose the same key without reading anything, and nothing has to be deleted. The update key is written before the fixed one, so a reader never takes what it held 256 hours earlier.
 A reader does not compare the two lines, so a clock that is set back does no harm. It costs one more PUT an hour for each record, and one more GET for a reader.
 
-A PUT of the fixed key that arrives after the next hour's sets the record back until the hour after. A record may lag, so that only weakens the check meanwhile.
+A PUT of the fixed key that arrives after the next hour's sets the record back. That lasted until the hour after; a writer now reads the fixed key once a minute, and repairs it (`late_put_of_the_previous_interval_is_repaired_within_a_minute`).
+A record may lag, since any PUT can be late, so that only weakens the check meanwhile.
 
 **Tests.** In `crates/backup/src/rotating_record.rs`.

@@ -47,7 +47,7 @@ That needs no stored field, and covers bugs as well as mismatches. The price is 
 | Where is the flag? | A new field changes every commit record's released format | The top bit of the paused count |
 | Which names may start? | Any name hides typos. The connected workers' names refuse starts during a restart. The serving processes' shared memory of names is lost when all of them restart | A table in the cluster map, renewed daily and kept for a week |
 
-The table is not in the backup. A restored cluster refuses a start until a worker has connected once.
+The table was [at first not in the backup](bug-restored-cluster-lacks-worker-names.md).
 
 ## Trust
 

@@ -38,6 +38,7 @@ const SEGMENT_TARGET_BYTES: u64 = 32 << 20;
 /// A segment grows beyond this size only with one of the process's permits, which bound the memory of all its archivers.
 pub(crate) const LARGE_SEGMENT_BYTES: u64 = 4 << 20;
 const INCREMENTAL_IMAGE_CLUSTER_VERSION: u32 = 6;
+const IMAGE_REPLACEMENT_CLUSTER_VERSION: u32 = 6;
 /// An incremental image at the end of the queue waits this long for another event. Each cut is one.
 const NEXT_EVENT_TIMEOUT: Duration = Duration::from_secs(5);
 const NEXT_EVENT_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -102,6 +103,8 @@ pub struct CleanupState {
     recorded_positions: Vec<u64>,
     /// The generation in which the bucket had a base of a lost history.
     lost_backup_generation: Option<u64>,
+    /// The last base whose image objects were compared with the bucket.
+    checked_base_position: u64,
 }
 
 impl CleanupState {
@@ -458,6 +461,9 @@ impl Archiver {
             self.delete_lost_packs(&requested_purges, known_uids, &state.targets).await?;
             self.sweep_discarded_history(&status, true).await?;
         }
+        if !requested_purges.is_empty() && self.has_pending_settlement().await? {
+            records.retain(|record| record.expired_until_ms.is_some());
+        }
         for record in records {
             self.finish_purge(&record.purge, &state.targets).await?;
             state.oldest_deletes.records.retain(|other| *other != record);
@@ -467,6 +473,12 @@ impl Archiver {
         }
         if let Err(error) = self.abort_obsolete_uploads(status.start_position).await {
             tracing::warn!(shard = %self.shard, %error, "cannot abort the obsolete multipart uploads of segments");
+        }
+        if status.retention_ms > 0
+            && self.cluster_version.load(Ordering::Relaxed) >= IMAGE_REPLACEMENT_CLUSTER_VERSION
+            && let Err(error) = self.replace_lost_images(&mut state.checked_base_position).await
+        {
+            tracing::warn!(shard = %self.shard, %error, "cannot check the image objects of the newest base");
         }
         // A shard that was restored in place lacks the purges that were pending, but the bucket has their records.
         let recorded_purges = state.targets.list_requested_purges();

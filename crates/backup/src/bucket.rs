@@ -13,6 +13,7 @@ use quirelog_pages::bulk::{BulkConfig, BulkStore, Priority, RequestRunner, is_ob
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::state_memory::StateMemory;
 use crate::{Error, Result, ShardArchive};
 
 /// Number of reads that must fail their checksum before the stored bytes, not the transfer, are blamed.
@@ -36,6 +37,7 @@ pub struct Bucket {
     runner: Arc<RequestRunner>,
     read_permits: Arc<Semaphore>,
     pub(crate) large_segment_permits: Arc<Semaphore>,
+    pub(crate) state_memory: Arc<StateMemory>,
 }
 
 impl Bucket {
@@ -51,7 +53,12 @@ impl Bucket {
         let runner = Arc::new(RequestRunner::without_metrics(store.clone(), config));
         let [read_permits, large_segment_permits] =
             [MAX_CONCURRENT_READS, MAX_LARGE_SEGMENT_COUNT].map(|count| Arc::new(Semaphore::new(count)));
-        Self { store, runner, read_permits, large_segment_permits }
+        Self { store, runner, read_permits, large_segment_permits, state_memory: StateMemory::new(u64::MAX).into() }
+    }
+
+    /// Refuses to load a past state above `limit_bytes`, and loads large ones in turn so that their sum stays within it.
+    pub fn limit_state_memory(self, limit_bytes: u64) -> Self {
+        Self { state_memory: StateMemory::new(limit_bytes).into(), ..self }
     }
 
     /// Returns the clusters that have a backup here.

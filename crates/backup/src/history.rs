@@ -117,6 +117,12 @@ impl ShardArchive {
     }
 
     pub async fn load_state(&self, state: &PastState) -> Result<SessionImage> {
+        let _permit = self.bucket.state_memory.reserve_bytes(state.chain.get_size_bytes()).await?;
+        self.load_state_without_limit(state).await
+    }
+
+    /// For the archiver, whose queue would wait behind a refusal until the shard dropped it.
+    pub(crate) async fn load_state_without_limit(&self, state: &PastState) -> Result<SessionImage> {
         let images = self.load_images(std::slice::from_ref(&state.chain)).await?;
         images.into_iter().next().ok_or_else(|| Error::Corrupt("a chain gave no image".into()))?
     }

@@ -32,6 +32,7 @@ mod multipart;
 mod omitted_changes;
 mod orphans;
 mod pacing;
+mod pending_settlements;
 mod pinned_images;
 mod plan;
 mod purge;
@@ -46,8 +47,10 @@ mod segment_rewrite;
 mod segment_upload;
 mod settlement_states;
 mod shards;
+mod state_memory;
 mod survivor_queue;
 mod verify;
+mod worker_names;
 
 pub use archiver::{Archiver, CleanupState};
 pub use bucket::Bucket;

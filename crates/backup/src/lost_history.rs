@@ -68,7 +68,10 @@ impl Archiver {
         if status.restore_stage.is_incomplete() || status.expired_position < lost_end_position {
             return Ok(());
         }
-        let is_discarded = !is_for_purge && self.archive.is_generation_discarded(previous_generation).await?;
+        // `recover-store` reserves and then looks for the discard. This reads them in the opposite order, so one sees the other.
+        let is_discarded = !is_for_purge
+            && self.archive.is_generation_discarded(previous_generation).await?
+            && self.archive.find_reservation(status.generation).await?.is_none();
         let deleted_uids = self.archive.read_deleted_uids(status.generation).await?;
         if !is_discarded && deleted_uids.is_empty() {
             return Ok(());

@@ -107,7 +107,7 @@ impl Archiver {
         let archive = self.archive.clone().skip_to(expired_position).stop_at(position);
         let mut history = archive.open_history(session, get_position_generation(position)).await?;
         let Some((state, is_continued)) = history.find_last_state(uid, position).await? else { return Ok(None) };
-        Ok(Some((archive.load_state(&state).await?.into(), is_continued)))
+        Ok(Some((archive.load_state_without_limit(&state).await?.into(), is_continued)))
     }
 
     async fn is_pinned_state(

@@ -174,6 +174,7 @@ impl RestorePlan {
     ) -> Result<Vec<String>> {
         if let Some(ShardPlan { archive, .. }) = self.shards.first().filter(|_| !self.is_in_place(settings)) {
             archive.bucket.restore_migrations(archive.layout.cluster, self.point.cut.time_ms, store).await?;
+            archive.bucket.restore_worker_names(archive.layout.cluster, self.point.cut.time_ms, store).await?;
         }
         let (cluster, sources, shard_map) = (settings.cluster_id, &self.shards[..], self.create_shard_map(settings));
         let copy_permits = Semaphore::new(COPY_CONCURRENCY);

@@ -11,6 +11,8 @@ use object_store::path::Path;
 use crate::{Bucket, Error, Result};
 
 const ROTATION_INTERVAL_MS: u64 = 3_600_000;
+/// A late PUT of an earlier interval can replace the record's own key, so a writer reads it this often.
+const CHECK_INTERVAL_MS: u64 = 60_000;
 /// At one write every 3 s, each gets about 41,000 versions a year.
 const UPDATE_KEY_COUNT: u64 = 256;
 
@@ -19,11 +21,13 @@ pub struct RotatingRecord {
     path: Path,
     /// The number of the interval in which this writer last wrote `path`.
     interval_number: AtomicU64,
+    /// The number of the check interval in which this writer last read or wrote `path`.
+    check_number: AtomicU64,
 }
 
 impl RotatingRecord {
     pub(crate) fn new(bucket: Bucket, path: Path) -> Self {
-        Self { bucket, path, interval_number: AtomicU64::new(u64::MAX) }
+        Self { bucket, path, interval_number: AtomicU64::new(u64::MAX), check_number: AtomicU64::new(u64::MAX) }
     }
 
     fn get_update_path(&self, index: u64) -> Path {
@@ -36,10 +40,15 @@ impl RotatingRecord {
         let index = interval_number % UPDATE_KEY_COUNT;
         // In this order no reader takes the line that the update key had in an earlier interval.
         self.bucket.put_object(&self.get_update_path(index), format!("{line}\n").into()).await?;
-        if self.interval_number.load(Ordering::Relaxed) != interval_number {
+        let check_number = time_ms / CHECK_INTERVAL_MS;
+        if self.interval_number.load(Ordering::Relaxed) != interval_number
+            || (self.check_number.load(Ordering::Relaxed) != check_number
+                && self.read_lines(&self.path).await?.get(1) != Some(&index.to_string()))
+        {
             self.bucket.put_object(&self.path, format!("{line}\n{index}\n").into()).await?;
             self.interval_number.store(interval_number, Ordering::Relaxed);
         }
+        self.check_number.store(check_number, Ordering::Relaxed);
         Ok(())
     }
 
@@ -102,6 +111,18 @@ mod tests {
             record.write_line(&line, interval_number * ROTATION_INTERVAL_MS).await.unwrap();
             assert_eq!(record.read_line().await, Ok(Some(line)));
         }
+    }
+
+    #[tokio::test]
+    async fn late_put_of_the_previous_interval_is_repaired_within_a_minute() {
+        let store = Arc::new(InMemory::new());
+        let record = open_record(&store);
+        record.write_line("early", 0).await.unwrap();
+        let late_contents = store.get(&record.path).await.unwrap().bytes().await.unwrap();
+        record.write_line("next", ROTATION_INTERVAL_MS).await.unwrap();
+        store.put(&record.path, late_contents.into()).await.unwrap();
+        record.write_line("last", ROTATION_INTERVAL_MS + 60_000).await.unwrap();
+        assert_eq!(record.read_line().await, Ok(Some("last".to_owned())));
     }
 
     #[tokio::test]

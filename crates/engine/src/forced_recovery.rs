@@ -81,7 +81,8 @@ impl RecoveryBucket {
         try_join_all(replicas.iter().map(check_replica)).await.map(drop)
     }
 
-    /// Keeps `discard_lost_history` from giving up the generations of `replicas` before their recovery has started.
+    /// Keeps `discard_lost_history` from giving up the generations of `replicas` before their recovery has started. Fails
+    /// if it has done so since `check_generations`.
     pub async fn reserve_generations(&self, replicas: &[(ShardId, u64)]) -> anyhow::Result<()> {
         let used_generations = self.list_used_generations();
         let reserve = async |&(shard, generation): &(ShardId, u64)| match used_generations.get(usize::from(shard.0)) {
@@ -89,7 +90,7 @@ impl RecoveryBucket {
             _ => Ok(()),
         };
         try_join_all(replicas.iter().map(reserve)).await.context("cannot reserve the objects of the lost history")?;
-        Ok(())
+        self.check_generations(replicas).await.context("`discard-lost-history` ran at the same time; repeat it")
     }
 
     /// Gives this copy, which is at `path`, an identity of its own, so that a cluster with that identity and the original

@@ -12,7 +12,7 @@ mod undone;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times};
+pub use commit_times::{find_earliest_time_ms, has_table as has_commit_times, mark_unpruned};
 use key_filters::{FilterId, Insertion};
 pub use keyless_replies::{erase_unclaimable_replies, mark_keyless_reply, unmark_reply};
 pub use kind::StepKind;
@@ -173,7 +173,7 @@ impl Journal {
         }
     }
 
-    fn check_schema(&self, connection: &Connection) -> Result<bool> {
+    pub fn check_schema(&self, connection: &Connection) -> Result<bool> {
         if self.has_schema.load(Ordering::Relaxed) {
             return Ok(true);
         }

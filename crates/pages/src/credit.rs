@@ -323,7 +323,7 @@ impl Account {
                     (balance.granted_at, balance.replied_at) = (sent_at, Instant::now());
                     balance.grant = grant;
                     balance.update_trend();
-                    self.upload_pacer.set_throttled(grant.is_backup_behind);
+                    self.upload_pacer.observe_grant(&grant);
                     let is_full = balance.available_bytes + grant.free_bytes < ADMISSION_BYTES;
                     (is_full || grant.granted_bytes < minimum_bytes).then_some(Error::HotTierFull)
                 }

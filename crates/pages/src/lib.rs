@@ -5,6 +5,7 @@
 //! commits. A [`Gate`] tells when the output of a step may leave the process.
 
 mod archived;
+mod backup_room;
 mod btree;
 pub mod bulk;
 mod cache;

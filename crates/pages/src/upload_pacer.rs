@@ -5,18 +5,24 @@
 //! its last reservation would have passed at `MIN_THROTTLED_BYTES_PER_SECOND`. So together they commit at that rate,
 //! without a shared clock. No commit fails here.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use quirelog_format::ShardId;
+use quirelog_format::{SessionUid, ShardId};
 use quirelog_protocol::Store;
-use quirelog_protocol::shard::{ArchiveCommand, Command, MIN_THROTTLED_BYTES_PER_SECOND, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, Command, CreditGrant, MIN_THROTTLED_BYTES_PER_SECOND, Reply};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// A commit proceeds after this time, although that may cost a gap.
+use crate::backup_room::{BackupRoom, MAX_WAIT, RoomReservation};
+
+/// A commit proceeds after this time if the uploads have stalled, although that may cost a gap.
 const MAX_DELAY: Duration = Duration::from_secs(4);
+/// Every edit of a session visits its queued images. So while the shard is throttled, each further image of a session waits
+/// this much longer, up to `MAX_DELAY`.
+const IMAGE_DELAY_INCREMENT: Duration = Duration::from_millis(1);
 /// Waiting commits take turns of this size, so a small one does not wait for the whole of a large one.
 const TURN_BYTES: u64 = 64 << 10;
 /// Within these bounds a reservation lasts for two round trips, so that a slow shard does not lower the rate.
@@ -29,6 +35,9 @@ pub(crate) struct UploadPacer {
     is_throttled: AtomicBool,
     /// The lock is fair.
     reservation: Mutex<Option<Reservation>>,
+    /// Since the shard was last seen unthrottled.
+    image_counts: parking_lot::Mutex<BTreeMap<SessionUid, u32>>,
+    room: BackupRoom,
 }
 
 #[derive(Clone, Copy)]
@@ -42,31 +51,64 @@ struct Reservation {
 
 impl UploadPacer {
     pub fn new(store: Arc<dyn Store>, shard: ShardId) -> Self {
-        Self { store, shard, is_throttled: AtomicBool::new(false), reservation: Mutex::new(None) }
+        let (room, (is_throttled, reservation, image_counts)) =
+            (BackupRoom::new(store.clone(), shard), Default::default());
+        Self { store, shard, is_throttled, reservation, image_counts, room }
     }
 
     /// As of the shard's last reply.
-    pub fn is_throttled(&self) -> bool {
+    fn is_throttled(&self) -> bool {
         self.is_throttled.load(Ordering::Relaxed)
     }
 
-    pub fn set_throttled(&self, is_throttled: bool) {
-        self.is_throttled.store(is_throttled, Ordering::Relaxed);
+    fn set_throttled(&self, is_throttled: bool) {
+        if self.is_throttled.swap(is_throttled, Ordering::Relaxed) && !is_throttled {
+            self.image_counts.lock().clear();
+        }
+    }
+
+    pub fn observe_grant(&self, grant: &CreditGrant) {
+        self.set_throttled(grant.is_backup_behind);
+        self.room.set_free_bytes(grant.usage.hot_budget_bytes.saturating_sub(grant.usage.hot_bytes));
+    }
+
+    pub fn needs_pacing(&self, size_bytes: u64) -> bool {
+        self.is_throttled() || self.room.is_large_commit(size_bytes)
     }
 
     /// Waits until a record of `size_bytes` may be sent.
-    pub async fn pace_record(&self, size_bytes: u64) {
-        timeout(MAX_DELAY, self.take_bytes(size_bytes)).await.ok();
+    pub async fn pace_record(&self, size_bytes: u64) -> Option<RoomReservation> {
+        let deadline = Instant::now() + MAX_WAIT;
+        if self.is_throttled() {
+            self.limit_delay(self.take_bytes(size_bytes), deadline).await;
+        }
+        self.room.reserve_room(size_bytes, deadline).await
     }
 
-    /// The same for a staged commit, whose image has `size_bytes`. It takes no credit, so it asks the shard first.
-    pub async fn pace_image(&self, size_bytes: u64) {
-        let take_bytes = async {
-            if self.submit_reservation(0).await.is_some() {
-                self.take_bytes(size_bytes).await;
-            }
+    /// The same for a staged commit of `added_bytes`, whose image has `image_bytes`. It takes no credit, so it asks the shard first.
+    pub async fn pace_image(&self, uid: SessionUid, added_bytes: u64, image_bytes: u64) -> Option<RoomReservation> {
+        let deadline = Instant::now() + MAX_WAIT;
+        if let Ok(Some(_)) = timeout(MAX_DELAY, self.submit_reservation(0)).await {
+            let image_count = *self.image_counts.lock().entry(uid).and_modify(|count| *count += 1).or_default();
+            let min_delay = sleep((IMAGE_DELAY_INCREMENT * image_count).min(MAX_DELAY));
+            tokio::join!(self.limit_delay(self.take_bytes(image_bytes), deadline), min_delay);
+        }
+        self.room.reserve_room(added_bytes, deadline).await
+    }
+
+    /// Awaits `turns` for `MAX_DELAY`, and beyond that until `deadline` while the uploads proceed.
+    async fn limit_delay(&self, turns: impl Future<Output = ()>, deadline: Instant) {
+        let wait_for_stall = async {
+            // Most commits need no query.
+            sleep(MAX_DELAY / 4).await;
+            tokio::join!(self.room.wait_for_stall(), sleep(MAX_DELAY - MAX_DELAY / 4));
         };
-        timeout(MAX_DELAY, take_bytes).await.ok();
+        tokio::select! {
+            biased;
+            () = turns => {}
+            () = wait_for_stall => {}
+            () = sleep_until(deadline) => {}
+        }
     }
 
     async fn take_bytes(&self, mut size_bytes: u64) {

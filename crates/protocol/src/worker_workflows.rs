@@ -42,6 +42,11 @@ impl WorkerWorkflows {
         entries.map(|((name, _), _)| name.as_str())
     }
 
+    pub fn list_workflows(&self, now_ms: u64) -> Vec<WorkerWorkflow> {
+        let entries = self.expiries_ms.iter().filter(|(_, expiry_ms)| now_ms < **expiry_ms);
+        entries.map(|(workflow, _)| workflow.clone()).collect()
+    }
+
     pub fn needs_renewal(&self, workflow: &WorkerWorkflow, now_ms: u64) -> bool {
         self.expiries_ms.get(workflow).is_none_or(|&expiry_ms| expiry_ms < now_ms + RETENTION_MS - RENEWAL_INTERVAL_MS)
     }

@@ -12,8 +12,8 @@ mod storage;
 pub use control::{ControlMachine, ControlSupervisor, Member, MemberVersions, SupervisorConfig, check_replica_count};
 pub use memory_store::MemoryStore;
 pub use shard::{
-    Answer, DirectCommits, EpochStatus, MissingValue, PendingRead, ShardMachine, ShardSupervisor, is_short_lived,
-    validate_record,
+    Answer, CopyRead, DirectCommits, EpochStatus, MissingValue, PendingRead, ShardMachine, ShardSupervisor,
+    is_short_lived, validate_record,
 };
 pub use storage::{
     MAX_KEY_BYTES, MemoryStorage, ScanVisitor, StateChanges, StateStorage, StateValue, StateWrite, StorageError,

@@ -153,6 +153,9 @@ pub trait AppliedStorage: Send + Sync {
     fn erase_dead_values(&self) -> DiskResult<()> {
         Ok(())
     }
+
+    /// Deletes the node's old copies of damaged files. Call it only while its replicas lack nothing.
+    fn erase_quarantined_copies(&self) {}
 }
 
 /// Takes a key and its value.

@@ -7,6 +7,7 @@ use quirelog_format::{ShardId, get_generation};
 use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::{Cut, RestorePoint, get_position_generation};
 
+use crate::chain::Chain;
 use crate::plan::ShardPlan;
 use crate::{Bucket, Error, RestorePlan, RestoreRecord, Result, SettlementStage, format_time};
 
@@ -33,6 +34,26 @@ impl RestorePlan {
             return Err(plan.refuse_older_state(&evidence));
         }
         plan.check_settings(settings).map(|()| plan)
+    }
+
+    /// Reads the parts of the segments that the restore needs. Call it before the restore begins, since that fixes its cut.
+    pub async fn check_segments(&self, report_progress: &(dyn Fn(u64) + Sync)) -> Result<()> {
+        let check_shard = async |plan: &ShardPlan| {
+            for chains in plan.iterate_batches() {
+                if let Err(error) = plan.load_unpurged_images(chains).await {
+                    return Err(match error {
+                        Error::Missing(_) | Error::Corrupt(_) => Error::Refused(format!(
+                            "the state of {} cannot be restored: {error}. Select an earlier one with --at",
+                            format_time(self.point.cut.time_ms)
+                        )),
+                        error => error,
+                    });
+                }
+                report_progress(chains.iter().map(Chain::get_size_bytes).sum());
+            }
+            Ok(())
+        };
+        try_join_all(self.shards.iter().map(check_shard)).await.map(drop)
     }
 
     /// The highest generation that the archive of `shard` names.

@@ -199,3 +199,20 @@ async fn uncorrectable_bit_in_the_only_tail_fails_one_session_until_it_is_delete
     );
     Ledger::create(&cluster.client, "acme", 5).await.assert_intact().await;
 }
+
+#[tokio::test]
+async fn copy_of_a_damaged_file_is_erased_once_no_value_is_lost() {
+    let mut cluster = start_cluster(1, |options| {
+        options.promotion_threshold = None;
+        options.store_arguments.extend(["--flush-size=8KiB", "--erasure-interval=2s"].map(String::from));
+    })
+    .await;
+    let ledger = damage_leader(&mut cluster, "applied").await;
+    resume_cluster(&mut cluster).await;
+    assert_eq!(ledger.check_rows().await.unwrap_err().code(), Some("corrupt_data"));
+    let quarantine_directory = get_data_directory(&cluster, "store-0").join("applied/damaged");
+    let count_copies = || std::fs::read_dir(&quarantine_directory).into_iter().flatten().count();
+    wait_until("the file is copied", async || (count_copies() > 0).then_some(())).await;
+    ledger.session.delete().await.unwrap();
+    wait_until("the copy is erased", async || (count_copies() == 0).then_some(())).await;
+}

@@ -23,6 +23,7 @@ use quirelog_protocol::shard::{
 };
 use quirelog_protocol::{Store, StoreError};
 
+use quirelog_protocol::worker_workflows::WorkerWorkflows;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -50,6 +51,8 @@ pub struct Backup {
     refreshed_at: tokio::sync::Mutex<Option<Instant>>,
     /// The last revision of the registered migrations that this process has written to the bucket.
     copied_migration_revision: AtomicU64,
+    /// What this process last wrote to the bucket.
+    copied_worker_names: parking_lot::Mutex<Arc<WorkerWorkflows>>,
 }
 
 impl Backup {
@@ -63,6 +66,7 @@ impl Backup {
             latest_cut_ms: AtomicU64::new(0),
             refreshed_at: Default::default(),
             copied_migration_revision: AtomicU64::new(0),
+            copied_worker_names: Default::default(),
         }
     }
 
@@ -323,6 +327,9 @@ async fn archive_shard(engine: Arc<Engine>, shard: ShardId, archiver: Archiver) 
         engine.wait_for_first_slot(shard).await;
         let started_at = Instant::now();
         copy_migrations(&engine).await;
+        if shard == ShardId(0) {
+            copy_worker_names(&engine).await;
+        }
         archiver.set_cluster_version(engine.get_cluster_version());
         let delay = archiver.archive_events().await.unwrap_or_else(|error| {
             tracing::warn!(%shard, %error, "cannot archive the shard");
@@ -344,6 +351,16 @@ async fn copy_migrations(engine: &Engine) {
         match engine.backup.bucket.write_migration_catalog(map.settings.cluster_id, &map.migrations).await {
             Ok(()) => _ = copied_revision.fetch_max(map.migrations.revision, Ordering::Relaxed),
             Err(error) => tracing::warn!(%error, "cannot copy the registered migrations to the bucket"),
+        }
+    }
+}
+
+async fn copy_worker_names(engine: &Engine) {
+    let (map, copied_names) = (engine.membership.get_routes().map.clone(), &engine.backup.copied_worker_names);
+    if *copied_names.lock() != map.worker_workflows {
+        match engine.backup.bucket.write_worker_names(map.settings.cluster_id, &map.worker_workflows).await {
+            Ok(()) => *copied_names.lock() = map.worker_workflows.clone(),
+            Err(error) => tracing::warn!(%error, "cannot copy the names of the workers' workflows to the bucket"),
         }
     }
 }
@@ -374,6 +391,7 @@ async fn clean_up_archive(engine: Arc<Engine>, shard: ShardId) {
         }
         let common_cut_ms = engine.backup.fetch_latest_cut_ms(engine.config.backup_interval).await;
         let now_ms = engine.clock.read_time().earliest_ms();
+        archiver.set_cluster_version(engine.get_cluster_version());
         if let Err(error) = archiver.clean_up(now_ms, common_cut_ms, &mut state).await {
             tracing::warn!(%shard, %error, "cannot clean up the shard's backup");
         }

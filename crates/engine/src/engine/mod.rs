@@ -112,6 +112,7 @@ impl Engine {
         let store = bucket_verifier.create_fenced_store(store);
         config.pages.read.bulk.gate = gate;
         let bucket = Bucket::with_config(bulk.clone(), config.pages.read.bulk.clone());
+        let bucket = bucket.limit_state_memory(config.pages.tail_memory_bytes);
         let backup = Backup::new(store.clone(), bucket, settings.shard_count);
         let pages = Pages::new(store.clone(), bulk, settings, membership.server, config.pages.clone())
             .context("cannot create the page cache")?;

@@ -29,6 +29,16 @@ pub fn find_earliest_time_ms(connection: &Connection, lsn: Lsn) -> Result<Option
     Ok(earliest_ms.map(|time_ms| time_ms as u64))
 }
 
+/// Records that the LSNs before the journal's first entry never had one. No entry has LSN 0, and the first prune of every
+/// release removes this row.
+pub fn mark_unpruned(connection: &Connection) -> Result<()> {
+    insert_earliest_time(connection, Lsn(0), 0)
+}
+
+pub fn is_marked_unpruned(connection: &Connection) -> Result<bool> {
+    Ok(find_earliest_time_ms(connection, Lsn(0))?.is_some())
+}
+
 /// Removes the rows whose journal entries have been pruned.
 pub fn prune_rows(connection: &Connection) -> Result<()> {
     if has_table(connection)? {

@@ -4,6 +4,7 @@
 use quirelog_format::Lsn;
 use rusqlite::{Connection, OptionalExtension};
 
+use super::commit_times::{is_marked_unpruned, mark_unpruned};
 use super::{IdempotencyRecord, Journal, NewEntry, StepKind, find_earliest_time_ms, has_commit_times, has_schema};
 use crate::error::{Error, ErrorCode, Result};
 
@@ -48,6 +49,9 @@ pub fn copy_undone_entries(
         };
         journal.append(restored, &entry, 0, |_| false)?;
     }
+    if is_marked_unpruned(replaced)? {
+        mark_unpruned(restored)?;
+    }
     Ok(undone_count)
 }
 
@@ -56,9 +60,9 @@ pub fn has_expired_entries(connection: &Connection, lsn: Lsn, cutoff_ms: u64) ->
     if !has_schema(connection)? {
         return Ok(false);
     }
-    let sql = "SELECT committed_at_ms < ?2 OR (lsn > ?1 + 1 AND lsn = (SELECT min(lsn) FROM _quirelog_journal)) \
+    let sql = "SELECT committed_at_ms < ?2 OR (?3 AND lsn > ?1 + 1 AND lsn = (SELECT min(lsn) FROM _quirelog_journal)) \
         FROM _quirelog_journal WHERE lsn > ?1 ORDER BY lsn LIMIT 1";
-    let parameters = (lsn.0 as i64, cutoff_ms as i64);
+    let parameters = (lsn.0 as i64, cutoff_ms as i64, !is_marked_unpruned(connection)?);
     Ok(connection.query_row(sql, parameters, |row| row.get(0)).optional()?.unwrap_or(false))
 }
 

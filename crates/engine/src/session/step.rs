@@ -10,7 +10,7 @@ use rusqlite::Connection;
 use super::{RunHistory, SessionExecutor};
 use crate::clock::ClockReading;
 use crate::error::{Error, Result};
-use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, StepKind, has_commit_times};
+use crate::journal::{IdempotencyRecord, KeyedStep, NewEntry, StepKind, has_commit_times, mark_unpruned};
 use crate::sql::{Statement, execute_and_locate_violation};
 
 /// In a `read`, every write fails.
@@ -204,9 +204,16 @@ impl<'a> Step<'a> {
         let (time, retention) = (self.read_time(), self.executor.resources.limits.retention);
         let commit_time = self.executor.resources.clock.read_commit_time();
         let has_earliest_time = commit_time.lead_ms != 0;
+        // A vacuum of a clone or an import leaves an LSN before the first entry, which a restore must not take for a pruned one.
+        let follows_skipped_lsn =
+            self.lsn > Lsn(2) && !self.executor.journal.check_schema(self.get_engine_connection())?;
         // The new table's page must not make a step fail whose own changes fit. That happens once per session.
-        if has_earliest_time && !has_commit_times(self.get_engine_connection())? && self.is_within_size_limit()? {
+        let needs_table = has_earliest_time || follows_skipped_lsn;
+        if needs_table && !has_commit_times(self.get_engine_connection())? && self.is_within_size_limit()? {
             self.remove_size_limit();
+        }
+        if follows_skipped_lsn {
+            mark_unpruned(self.get_engine_connection())?;
         }
         let earliest_ms = has_earliest_time.then(|| commit_time.compute_lower_bound_ms());
         let entry =

@@ -146,9 +146,11 @@ impl PageSession {
     ) -> Result<()> {
         let charge_bytes = get_record_charge(&record);
         let account = self.get_account(&record.state);
-        if account.upload_pacer.is_throttled() {
-            Box::pin(account.upload_pacer.pace_record(charge_bytes)).await;
-        }
+        let room = match account.upload_pacer.needs_pacing(charge_bytes) {
+            true => Box::pin(account.upload_pacer.pace_record(charge_bytes)).await,
+            false => None,
+        };
+        let lsn = record.state.lsn;
         let debit = match account.try_debit(charge_bytes) {
             Some(debit) => debit,
             None => Box::pin(self.wait_for_debit(account, charge_bytes)).await?,
@@ -179,6 +181,10 @@ impl PageSession {
             self.get_view().await?;
         }
         drop(debit);
+        if let Some(room) = room {
+            let gate = self.wait_until_durable(lsn);
+            tokio::spawn(async move { (gate.await.is_ok(), drop(room)) });
+        }
         quirelog_faults::reach("commit.sent");
         COMMIT_COUNT.increment(1);
         COMMIT_BYTES.increment(charge_bytes);

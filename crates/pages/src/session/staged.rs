@@ -144,7 +144,8 @@ impl PageSession {
         // The backup takes an image, with every hot blob of the session.
         let added_bytes: u64 = packs.iter().map(|pack| pack.blob.len() as u64).sum();
         let kept_bytes: u64 = self.state.lock().manifest.packs.iter().map(|info| info.hot_size_bytes()).sum();
-        self.get_account(&state).upload_pacer.pace_image(added_bytes + kept_bytes).await;
+        let pacer = &self.get_account(&state).upload_pacer;
+        let _room = pacer.pace_image(self.ownership.uid, added_bytes, added_bytes + kept_bytes).await;
         // With every blob staged the edit needs no room, so a full hot tier is a clean refusal and costs no epoch.
         let mut staged_packs = Vec::with_capacity(packs.len());
         for mut pack in packs {

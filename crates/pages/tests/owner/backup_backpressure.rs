@@ -87,6 +87,26 @@ impl BackupCluster {
         max_duration
     }
 
+    /// For `duration`, each writer replaces its whole ledger of `step_bytes`. It repeats a step that a full hot tier refuses.
+    async fn run_rewrites(&self, writer_count: usize, step_bytes: u32, duration: Duration) {
+        let end = Instant::now() + duration;
+        let run_writer = async |index| {
+            let (session, mut model) = (self.open_session(index, "ledger").await, Model::new(index as u64));
+            while Instant::now() < end {
+                model.pages.clear();
+                let write_set = model.create_write_set(step_bytes / PAGE_SIZE, []);
+                if session.admit_step().await.is_ok()
+                    && let Ok(gate) = start_commit(&session, write_set).await
+                {
+                    gate.await.unwrap();
+                    self.written_bytes.set(self.written_bytes.get() + u64::from(step_bytes));
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        join_all((0..writer_count).map(run_writer)).await;
+    }
+
     /// Offers about 50 MB/s for `duration`, in steps of up to each of `max_sizes_bytes`. Returns the committed bytes per
     /// second of its second half, and the longest step of a ledger with small steps.
     async fn run_load(&self, max_sizes_bytes: &[u32], duration: Duration) -> (f64, Duration) {
@@ -184,5 +204,45 @@ async fn outage_of_ten_minutes_leaves_no_gap_and_delays_no_step_if_the_budget_ha
     assert!(max_duration < Duration::from_millis(10), "a step took {max_duration:?}");
     let status = fetch_status(&*backup.cluster.store, SHARD).await.unwrap();
     assert!(status.end_position - status.start_position > 200 << 20, "{status:?}");
+    assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_above_half_of_a_small_budget_leaves_no_gap_on_a_healthy_bucket() {
+    // Records, and then staged commits.
+    for (budget_bytes, step_bytes) in [(40 << 20, 3 << 19), (64 << 20, 3 << 20)] {
+        let backup = BackupCluster::start(budget_bytes).await;
+        backup.limit_bucket(5.0 * MIN_RATE);
+        backup.run_rewrites(8, step_bytes, Duration::from_secs(10)).await;
+        assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "steps of {step_bytes} bytes left a gap");
+        let written_bytes = backup.written_bytes.get();
+        assert!(written_bytes as f64 > 5.0 * MIN_RATE, "only {written_bytes} bytes were committed");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn writers_that_wait_for_over_four_seconds_leave_no_gap_on_a_healthy_bucket() {
+    let backup = BackupCluster::start(384 << 20).await;
+    backup.limit_bucket(2.5 * MIN_RATE);
+    backup.run_rewrites(80, 1 << 20, Duration::from_secs(30)).await;
+    assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_images_of_one_session_leave_no_gap_if_the_budget_has_room() {
+    let backup = BackupCluster::start(1 << 30).await;
+    backup.cluster.bulk.state.lock().outage_ends_at = Some(Instant::now() + Duration::from_secs(86_400));
+    let mut config = PagesConfig { max_blob_bytes: 16 << 10, ..PagesConfig::default() };
+    config.read.use_blocking_threads = false;
+    let (session, mut model) = (backup.cluster.start_server(config).open_session("a").await, Model::new(0));
+    let fetch_start_position = async || fetch_status(&*backup.cluster.store, SHARD).await.unwrap().start_position;
+    let start_position = fetch_start_position().await;
+    for step_index in 0..2_000 {
+        model.pages.clear();
+        session.admit_step().await.unwrap();
+        start_commit(&session, model.create_write_set((32 << 10) / PAGE_SIZE, [])).await.unwrap().await.unwrap();
+        assert_eq!(fetch_start_position().await, start_position, "step {step_index} has dropped the queue");
+    }
+    backup.cluster.bulk.state.lock().outage_ends_at = None;
     assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
 }

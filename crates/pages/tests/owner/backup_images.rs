@@ -323,6 +323,25 @@ async fn random_archivers_keep_every_state_and_write_the_same_bytes_to_each_key(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn past_state_above_the_memory_limit_is_refused() {
+    let mut backlog = Backlog::start(1, 86_400_000).await;
+    for _ in 0..32 {
+        backlog.run_step(0, 3 * MIB).await;
+    }
+    backlog.drain_queue(&backlog.create_archiver(6).0).await;
+    let (id, cluster_id) = (create_id("a"), backlog.cluster.store.get_settings().cluster_id);
+    let uid = backlog.cluster.get_status("a").await.uid;
+    for (limit_bytes, step_index, is_refused) in [(64 * MIB, 30, true), (64 * MIB, 3, false), (256 * MIB, 30, false)] {
+        let bucket = Bucket::new(backlog.cluster.bulk.clone()).limit_state_memory(limit_bytes);
+        let archive = ShardArchive::new(bucket, cluster_id, SHARD);
+        let mut history = archive.open_history(&id, 0).await.unwrap();
+        let state = history.find_state(uid, backlog.states[step_index].lsn).await.unwrap().unwrap();
+        let error = archive.load_state(&state).await.err().map(|error| error.to_string());
+        assert_eq!(error.as_ref().map(|text| text.contains("--tail-memory")), is_refused.then_some(true), "{error:?}");
+    }
+}
+
 /// Known bug: see journal/bug-past-state-of-a-backlog-exhausts-memory.md.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the past state holds its hot packs in memory")]

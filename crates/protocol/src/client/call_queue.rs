@@ -188,11 +188,22 @@ impl CallQueue {
         self.queue.len() - previous_count
     }
 
+    /// Does nothing unless the batch is in flight.
+    pub fn extend_deadline(&mut self, request_id: u64, deadline: Instant) {
+        let batches = self.in_flight.iter_mut().filter(|batch| batch.request_id == request_id);
+        batches.flat_map(|batch| &mut batch.calls).for_each(|queued| queued.deadline = deadline);
+    }
+
+    /// Deadlines ascend, except for one that `extend_deadline` has moved.
+    fn find_expired_batch(&self, now: Instant) -> Option<&Batch> {
+        self.in_flight.iter().find(|batch| batch.calls[0].deadline <= now)
+    }
+
     /// Fails the calls whose deadline has passed. A batch in flight fails as a whole.
     pub fn expire_calls(&mut self, now: Instant, config: &StoreClientConfig) {
         let group = self.key.group;
         let describe_timeout = || format!("no leader of {group} answered within {:?}", config.request_timeout);
-        while let Some(batch) = self.in_flight.front().filter(|batch| batch.calls[0].deadline <= now) {
+        while let Some(batch) = self.find_expired_batch(now) {
             self.complete_batch(batch.request_id, ResponseBody::Failed(describe_timeout()));
         }
         while let Some(queued) = self.queue.pop_front_if(|queued| queued.deadline <= now) {

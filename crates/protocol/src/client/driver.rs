@@ -45,6 +45,8 @@ pub(super) enum Event {
     Call(QueueKey, Call),
     Connected(LinkKey, FrameSender),
     Response(LinkKey, Response),
+    /// A part of the response to this request has arrived.
+    Progress(u64),
     Closed(LinkKey),
     /// Takes the paced calls ahead of their time.
     Flush,
@@ -236,6 +238,10 @@ impl Driver {
                 self.ready_queues.extend(self.call_queues.keys());
             }
             Event::Response(key, response) => self.handle_response(key, response, now),
+            Event::Progress(request_id) => {
+                let deadline = now + self.config.request_timeout;
+                self.call_queues.values_mut().for_each(|call_queue| call_queue.extend_deadline(request_id, deadline));
+            }
             Event::Flush => {}
             Event::Closed(key) => {
                 self.links.remove_link(key);

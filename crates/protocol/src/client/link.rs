@@ -19,7 +19,7 @@ use super::congestion::Congestion;
 use super::driver::Event;
 use crate::codec::encode_message;
 use crate::control::{ClusterMap, NodeId};
-use crate::envelope::{GroupId, Request, RequestBody};
+use crate::envelope::{GroupId, Request, RequestBody, ResponseBody};
 use crate::net::{Connection, FrameSender, Identity, ResponseDecoder, Transport, wait_after_refusal};
 
 /// How long a direct connection attempt may hang before another store node is asked to relay. After a heartbeat's interval
@@ -295,9 +295,11 @@ async fn read_responses(
     let _ = events.send(Event::Connected(key, connection.sender.clone()));
     let mut decoder = ResponseDecoder::default();
     while let Some(payload) = connection.read_frame().await? {
-        if let Some(response) = decoder.decode_frame(&payload).map_err(io::Error::other)? {
-            let _ = events.send(Event::Response(key, response));
-        }
+        let response = decoder.decode_frame(&payload).map_err(io::Error::other)?;
+        let _ = events.send(match response.body {
+            ResponseBody::Part { .. } => Event::Progress(response.id),
+            _ => Event::Response(key, response),
+        });
     }
     Ok(())
 }

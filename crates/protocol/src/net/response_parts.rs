@@ -37,11 +37,11 @@ pub(crate) struct ResponseDecoder {
 }
 
 impl ResponseDecoder {
-    /// Returns `None` if `payload` is a part other than the last.
-    pub fn decode_frame(&mut self, payload: &[u8]) -> Result<Option<Response>, DecodeError> {
+    /// Returns the `ResponseBody::Part` itself if `payload` is a part other than the last.
+    pub fn decode_frame(&mut self, payload: &[u8]) -> Result<Response, DecodeError> {
         let response: Response = decode_message(payload)?;
-        let ResponseBody::Part { bytes, is_last } = &response.body else { return Ok(Some(response)) };
+        let ResponseBody::Part { bytes, is_last } = &response.body else { return Ok(response) };
         self.partial_payload.extend_from_slice(bytes);
-        is_last.then(|| decode_message(&std::mem::take(&mut self.partial_payload))).transpose()
+        if *is_last { decode_message(&std::mem::take(&mut self.partial_payload)) } else { Ok(response) }
     }
 }

@@ -227,6 +227,8 @@ pub enum ArchiveCommand {
     },
     /// The bucket has these objects of `IdleImage` events. The `Acknowledge` of an event gives up an unconfirmed one.
     ConfirmImages(Vec<ImageObject>),
+    /// The bucket has lost these image objects, so the next base copies their sessions again.
+    ReplaceImages(Vec<(SessionId, PackId)>),
 }
 
 /// Fills an empty shard from a backup. Applying any of them twice is safe, so an interrupted restore can be repeated.
@@ -358,8 +360,8 @@ pub enum ArchiveQuery {
     GetCuts,
     /// Replies `ArchiveStatus`.
     GetStatus,
-    /// Replies `Blob` with some whole events from `position`, which is empty at the end. It is `NotFound` if the leader
-    /// does not have them.
+    /// Replies `Blob` with some whole events from `position`, which is empty at the end. It is `NotFound` if they are
+    /// not queued or are lost, and `ValueMissing` while the leader fetches them from a peer.
     ReadEvents { position: u64 },
     /// Replies `RetentionLease`.
     GetHold(PinId),

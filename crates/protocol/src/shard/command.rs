@@ -205,6 +205,7 @@ impl Command {
             Self::Archive(ArchiveCommand::ConfirmCut(_) | ArchiveCommand::ReserveUpload { .. }) => 5,
             Self::Archive(ArchiveCommand::ConfigureAndDiscard { .. } | ArchiveCommand::DiscardBefore { .. }) => 5,
             Self::Archive(ArchiveCommand::FinishDiscard { .. } | ArchiveCommand::ConfirmImages(_)) => 5,
+            Self::Archive(ArchiveCommand::ReplaceImages(_)) => 6,
             Self::Open(_)
             | Self::Close(_)
             | Self::Commit(_)

@@ -487,10 +487,8 @@ impl Transport for ThrottledTransport {
     }
 }
 
-/// See journal/bug-rebuilt-image-exceeds-a-frame.md.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reply does not arrive over a slow link")]
-async fn known_issue_reply_that_exceeds_a_frame_arrives_over_a_slow_link() {
+async fn reply_that_exceeds_a_frame_arrives_over_a_slow_link() {
     let cluster = MockCluster::create();
     let client = StoreClient::connect(Arc::new(ThrottledTransport(cluster.clone())), create_config()).await.unwrap();
     expect_success(submit_commands(&client, 0..1)).await;

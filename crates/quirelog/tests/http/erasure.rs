@@ -6,7 +6,9 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog::App;
-use quirelog_backup::{Archiver, Bucket, ShardArchive, fetch_retention, fetch_status, submit_command};
+use quirelog_backup::{
+    Archiver, Bucket, RestoreRecord, SettlementStage, ShardArchive, fetch_retention, fetch_status, submit_command,
+};
 use quirelog_engine::RecoveryBucket;
 use quirelog_engine::clock::format_time;
 use quirelog_format::{ClusterId, SessionId, ShardId};
@@ -400,6 +402,30 @@ async fn packs_of_a_session_that_only_a_lost_history_knew_stay_until_it_is_disca
         wait_until(async || backup.count_bulk_packs().await == 0).await;
     };
     tokio::join!(check_discard(8 * DAY_MS), check_discard(0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_that_passes_the_request_of_a_recovery_deletes_none_of_its_packs() {
+    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_secs(86_400)).await;
+    backup.set_retention(0).await;
+    let survivor = backup.cluster.store.copy_shard(backup.shard);
+    backup.insert_values(&["1"]).await;
+    backup.api.run_maintenance("a", "promote").await;
+    backup.cluster.store.recover_shard(backup.shard, survivor);
+    let (store, bulk) = (&backup.cluster.store, &backup.cluster.bulk);
+    let cluster_id = store.get_settings().cluster_id;
+    let open_bucket = async || RecoveryBucket::open(bulk.clone(), cluster_id).await.unwrap();
+    wait_until(async || open_bucket().await.list_used_generations().contains(&1)).await;
+
+    // Each command has made its check before the other writes.
+    let (bucket, replicas) = (open_bucket().await, [(backup.shard, 0)]);
+    bucket.reserve_generations(&replicas).await.unwrap();
+    let archive = ShardArchive::new(Bucket::new(bulk.clone()), cluster_id, backup.shard);
+    archive.discard_earlier_generations(1).await.unwrap();
+    let archiver = Archiver::new(store.clone(), archive, Duration::from_secs(1));
+    archiver.clean_up(0, 0, &mut Default::default()).await.unwrap();
+    assert_eq!(backup.count_bulk_packs().await, 1, "the sweep has deleted a reserved pack");
+    assert!(bucket.reserve_generations(&replicas).await.is_err(), "a reservation after the discard is accepted");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -838,4 +864,31 @@ async fn purge_erases_the_objects_of_an_offloaded_session() {
     backup.delete_session().await;
     backup.purge_session().await;
     assert_eq!((backup.count_bulk_packs().await, backup.find_secret_objects().await), (0, vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn purge_is_pending_while_another_shard_has_messages_to_deliver_again() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&[SECRET]).await;
+    backup.delete_session().await;
+    let (store, held_shard) = (&backup.cluster.store, ShardId(1 - backup.shard.0));
+    store.recover_and_pause_shard(held_shard, store.copy_shard(held_shard));
+    let open_archive =
+        |shard| ShardArchive::new(Bucket::new(backup.cluster.bulk.clone()), store.get_settings().cluster_id, shard);
+    let write_record = async |stage| {
+        open_archive(held_shard).write_restore_record(1, &RestoreRecord { cut_number: 1, stage }).await.unwrap();
+    };
+    write_record(SettlementStage::Planned(SECRET.into())).await;
+    backup.request_purge().await;
+    wait_until(async || backup.find_secret_objects().await.len() == 1).await;
+
+    let end_position = backup.fetch_status().await.end_position;
+    wait_until(async || backup.fetch_status().await.start_position >= end_position).await;
+    let archiver = Archiver::new(store.clone(), open_archive(backup.shard), Duration::from_secs(1));
+    wait_until(async || archiver.clean_up(0, 0, &mut Default::default()).await.is_ok()).await;
+    let purges = backup.fetch_status().await.purges;
+    assert!(matches!(&purges[..], [purge] if purge.position != Purge::FINISHED_POSITION), "the purge has finished");
+    write_record(SettlementStage::Delivered { announced_number: 1 }).await;
+    wait_until(async || backup.fetch_pending_purge_count().await == 0).await;
+    assert_eq!(backup.find_secret_objects().await.len(), 0);
 }

@@ -1,6 +1,7 @@
 //! A base names the image of an idle session instead of copying it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -139,4 +140,22 @@ async fn damaged_image_costs_only_its_session_until_that_takes_a_step() {
     backup.insert_values(&["2"]).await;
     advance_bases(&backup, 1).await;
     assert_eq!(restore(1_002).await, [] as [String; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lost_image_is_replaced_although_its_session_stays_idle() {
+    let backup = BackupCluster::start_with(|config| config.sweep_interval = Duration::from_millis(25)).await;
+    backup.insert_values(&[VALUE]).await;
+    advance_bases(&backup, 2).await;
+    let [path] = list_image_paths(&backup).await.try_into().unwrap();
+    backup.cluster.bulk.delete(&path).await.unwrap();
+    assert!(!backup.list_problems().await.is_empty(), "the latest cut does not need the object");
+    wait_until(async || {
+        advance_bases(&backup, 1).await;
+        backup.list_problems().await.is_empty()
+    })
+    .await;
+    let time_ms = backup.take_time_ms().await;
+    let restored = backup.restore_into_new_cluster(time_ms).await;
+    assert_eq!(restored.api.query_value("a", LIST_SQL).await, VALUE);
 }

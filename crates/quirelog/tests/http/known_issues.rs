@@ -6,10 +6,8 @@ use crate::backup_fixture::{BackupCluster, LIST_SQL};
 use crate::harness::Cluster;
 use crate::restore::export_session;
 
-/// See `journal/bug-session-restore-refuses-recent-state.md`.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "older than the --retention")]
-async fn known_issue_first_state_of_a_vacuumed_clone_can_be_restored() {
+async fn first_state_of_a_vacuumed_clone_can_be_restored() {
     let backup = BackupCluster::start().await;
     let api = &backup.api;
     api.transact("template", &["CREATE TABLE items AS SELECT 'first' AS value"]).await.expect_ok();
@@ -39,4 +37,16 @@ async fn known_issue_export_lacks_a_deleted_row_that_a_step_has_returned() {
     let text = String::from_utf8_lossy(&export);
     assert!(!text.contains("plain-secret"));
     assert!(!text.contains("returned-secret"), "the export has the returned row");
+}
+
+/// See `journal/bug-earliest-backup-time-is-refused.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "has no complete state at or before that time")]
+async fn known_issue_earliest_time_of_the_status_can_be_restored() {
+    let backup = BackupCluster::start().await;
+    backup.insert_values(&["1"]).await;
+    backup.wait_for_backup().await;
+    let status = backup.api.get("/v1/cluster").await.expect_ok();
+    let earliest_ms = quirelog_engine::clock::parse_time(status["backup"]["earliest_at"].as_str().unwrap()).unwrap();
+    backup.plan_restore(earliest_ms).await.map(drop).unwrap();
 }

@@ -106,18 +106,3 @@ async fn archiver_ends_its_interval_when_steps_start_to_fill_the_queue() {
     }
     wait_until(async || fetch_shard_status(&cluster).await.start_position > start_position).await;
 }
-
-/// See `journal/bug-bucket-outage-drops-backup-history.md`.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the shard dropped its queue")]
-async fn known_issue_steps_are_refused_before_the_queue_is_dropped() {
-    let cluster = start_with_stopped_archiver(1_000).await;
-    let api = cluster.api(0);
-    let queued_position = fetch_shard_status(&cluster).await.end_position;
-    for _ in 0..100 {
-        let reply = api.transact("a", &[REWRITE_SQL]).await;
-        assert!(matches!(reply.status, 200 | 429 | 503), "{:?}", reply.body);
-        let status = fetch_shard_status(&cluster).await;
-        assert!(!status.lacks_base || status.start_position <= queued_position, "the shard dropped its queue");
-    }
-}

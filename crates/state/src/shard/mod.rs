@@ -66,7 +66,7 @@ use self::persistence::Unflushed;
 pub use self::persistence::is_short_lived;
 pub use self::read::PendingRead;
 use self::refusals::Refusals;
-pub use self::repair::MissingValue;
+pub use self::repair::{CopyRead, MissingValue};
 use self::replay::DeletedKeys;
 use self::session::SessionRecord;
 use self::session_table::SessionTable;

@@ -3,15 +3,22 @@
 //! Memory holds everything that a decision needs, so a damaged value changes no decision. Metadata is rewritten from
 //! memory. A blob chunk or a segment is deleted and listed as missing until another replica supplies a copy. The list
 //! is stored with what a load needs of each segment, so a shard with missing values can be loaded and copied.
+//!
+//! Replicas divide the backup's queue into different chunks, so its events are requested by position. A load finds the
+//! missing ones by itself, so the stored list does not have them.
 
 use bytes::Bytes;
 use quirelog_format::{CommitRecord, PackId, SessionId, SessionUid};
+use quirelog_protocol::shard::{ArchiveQuery, Reply};
 use serde::{Deserialize, Serialize};
 
 use super::keys::{self, BLOB_CHUNK_BYTES, Key};
+use super::replay::Rule;
 use super::tail::{SegmentIndex, create_segment_value, decode_segment};
 use super::{Answer, ShardMachine};
-use crate::storage::{StateStorage, StateWrite, StorageError, decode_payload, decode_value, encode_value};
+use crate::storage::{
+    StateStorage, StateWrite, StorageError, decode_payload, decode_value, encode_parts, encode_value,
+};
 
 /// Describes a missing value to another replica, which may have divided the same records into other segments.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,6 +28,40 @@ pub struct MissingValue(Contents);
 enum Contents {
     Chunk(PackId, usize),
     Segment(SessionUid, SegmentIndex),
+    /// From protocol version 6: the backup's queued events from this position.
+    Events(u64),
+}
+
+/// A read of the copy that another replica has asked for.
+pub struct CopyRead {
+    value: MissingValue,
+    events: Option<Answer>,
+}
+
+impl CopyRead {
+    /// `machine` is that of the supplying replica, if it is loaded.
+    pub fn new(value: MissingValue, machine: Option<&ShardMachine>) -> Self {
+        let events = match (&value.0, machine) {
+            (&Contents::Events(position), Some(machine)) => {
+                machine.query_archive(&ArchiveQuery::ReadEvents { position }).ok()
+            }
+            _ => None,
+        };
+        Self { value, events }
+    }
+
+    pub fn get_key(&self) -> Vec<u8> {
+        self.value.get_key()
+    }
+
+    /// As [`MissingValue::read_copy`].
+    pub fn resolve(self, storage: &dyn StateStorage) -> Result<Option<Bytes>, StorageError> {
+        let Some(answer) = self.events else { return self.value.read_copy(storage) };
+        Ok(match answer.resolve(storage)? {
+            Reply::Blob(events) if !events.is_empty() => encode_parts(self.value.get_key(), &[&events]).1,
+            _ => None,
+        })
+    }
 }
 
 impl MissingValue {
@@ -28,6 +69,7 @@ impl MissingValue {
         match &self.0 {
             Contents::Chunk(pack, index) => keys::get_chunk_key(*pack, *index),
             Contents::Segment(uid, index) => keys::get_segment_key(*uid, *index.lsns.start()),
+            Contents::Events(position) => keys::get_event_key(*position),
         }
     }
 
@@ -65,7 +107,7 @@ impl ShardMachine {
             Some(Key::SlotVersion(slot)) => drop(self.unflushed.changed_slots.insert(slot)),
             Some(Key::Session(uid)) => drop(self.unflushed.changed_sessions.insert(uid)),
             Some(Key::Garbage(pack)) => drop(self.unflushed.changed_garbage.insert(pack)),
-            Some(Key::Events(position)) => self.archive.queue.discard_chunk(position),
+            Some(Key::Events(position)) => self.archive.discard_event_chunk(position),
             Some(Key::RetainedPack(pack)) => drop(self.archive.changed_packs.insert(pack)),
             Some(Key::IdleImages(slot)) => drop(self.archive.idle_images.changed_slots.insert(slot)),
             Some(Key::DeletedKeys(index)) => drop(self.deleted_keys.changed_indexes.insert(index)),
@@ -98,6 +140,9 @@ impl ShardMachine {
 
     /// Returns whether `copy` replaced the missing value at `key`. It is refused until the deletion has been flushed.
     pub fn restore_value(&mut self, key: &[u8], copy: Bytes) -> bool {
+        if let Some(Key::Events(position)) = Key::parse(key) {
+            return decode_payload(key, copy).is_ok_and(|events| self.archive.queue.fill_hole(position, events));
+        }
         if !self.missing_keys.contains(key) || self.unflushed.deleted_keys.iter().any(|deleted| deleted == key) {
             return false;
         }
@@ -126,10 +171,23 @@ impl ShardMachine {
             let uid = match &value.0 {
                 Contents::Chunk(pack, _) => self.uids_by_pack.get(pack)?,
                 Contents::Segment(uid, _) => uid,
+                Contents::Events(_) => return None,
             };
             let session = self.sessions.get(uid)?;
             Some((value, &session.id))
         })
+    }
+
+    /// In key order. It is empty while a member may be unable to decode the request.
+    pub fn list_missing_events(&self) -> impl Iterator<Item = MissingValue> {
+        let positions = self.archive.queue.list_hole_positions().filter(|_| self.follows_rule(Rule::RepairEventQueue));
+        positions.map(|position| MissingValue(Contents::Events(position)))
+    }
+
+    /// The key of the item of `list_missing_events` that has `position`.
+    pub fn find_missing_events(&self, position: u64) -> Option<Vec<u8>> {
+        let start = self.archive.queue.find_hole(position).filter(|_| self.follows_rule(Rule::RepairEventQueue));
+        start.map(keys::get_event_key)
     }
 
     /// The key of a value that `answer` needs and that storage lacks.
@@ -144,7 +202,10 @@ impl ShardMachine {
 
     /// Whether a read of the live chunk or segment at `key` would find no value.
     pub fn is_missing(&self, key: &[u8]) -> bool {
-        self.missing_keys.contains(key) || self.unflushed.restored_chunks.contains_key(key)
+        match Key::parse(key) {
+            Some(Key::Events(position)) => self.archive.queue.find_hole(position) == Some(position),
+            _ => self.missing_keys.contains(key) || self.unflushed.restored_chunks.contains_key(key),
+        }
     }
 
     /// `None` unless `key` is that of a live chunk or segment.

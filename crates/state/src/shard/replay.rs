@@ -45,6 +45,10 @@ pub(super) enum Rule {
     EarlyOpens,
     /// A shard had queued events only while it was recording, so a forced recovery dropped those of its survivor.
     KeepSurvivorQueue,
+    /// The recording stopped at 1,024 queued images of a session, and their pins were removed one at a time.
+    UncountedImages,
+    /// A replica did not ask its peers for a damaged part of the backup's queue.
+    RepairEventQueue,
 }
 
 impl Rule {
@@ -60,7 +64,7 @@ impl Rule {
             | Self::RecordErasure => 4,
             Self::DeleteTimes | Self::EarlyOpens => 5,
             Self::ConfirmCuts | Self::QueueUsesFreeBudget | Self::RecordColdness | Self::ReuseIdleImages => 5,
-            Self::KeepSurvivorQueue => 6,
+            Self::KeepSurvivorQueue | Self::UncountedImages | Self::RepairEventQueue => 6,
         };
         protocol_version >= first_version
     }

@@ -1,6 +1,7 @@
 //! A shard notices that it lacks a batch that it once acknowledged.
 
 use quirelog_format::{ClusterId, Lsn, SessionId, ShardId};
+use quirelog_protocol::control::ClusterSettings;
 use quirelog_protocol::shard::*;
 use quirelog_state::{MemoryStorage, ShardMachine};
 
@@ -195,10 +196,9 @@ fn restore_after_a_forced_recovery_lets_the_lost_history_expire_only_after_the_r
     }
 }
 
-/// A known issue: see journal/bug-damaged-queue-chunk-causes-backup-gap.md. The archiver answers `NotFound` with `Abandon`.
+/// The archiver answers `NotFound` with `Abandon`.
 #[test]
-#[should_panic(expected = "the replica reports queued events as gone")]
-fn known_issue_damaged_queue_chunk_of_one_replica_causes_no_gap() {
+fn damaged_queue_chunk_of_one_replica_causes_no_gap() {
     let mut shard = Shard::new();
     shard.machine.configure_archive(60_000, 1);
     mark_cut(&mut shard, 2);
@@ -209,4 +209,26 @@ fn known_issue_damaged_queue_chunk_of_one_replica_causes_no_gap() {
     shard.storage.0.insert(key, "damaged".into());
     let result = ShardMachine::load(&shard.storage).unwrap().unwrap().query(&query).map(drop);
     assert_ne!(result, Err(Rejection::NotFound), "the replica reports queued events as gone");
+}
+
+/// A known issue: see journal/bug-bucket-outage-drops-backup-history.md.
+#[test]
+#[should_panic(expected = "has dropped the queue")]
+fn known_issue_images_of_a_session_with_many_packs_leave_no_gap() {
+    let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 64 << 30, ..SETTINGS });
+    let mut owner = shard.create_session("a", 1);
+    shard.machine.configure_archive(60_000, 1);
+    let start_position = get_archive_status(&shard).start_position;
+    for step_index in 0..1_500 {
+        let state = owner.get_next_state();
+        let kind = EditKind::Commit { base: owner.state, state, summary: owner.summary };
+        let edit = owner.create_edit(kind, Vec::new(), vec![owner.create_hot_pack(10)]);
+        shard.edit_manifest(&mut owner, edit).unwrap();
+        owner.state = state;
+        assert_eq!(
+            get_archive_status(&shard).start_position,
+            start_position,
+            "step {step_index} has dropped the queue"
+        );
+    }
 }

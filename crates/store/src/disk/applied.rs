@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use super::DiskConfig;
 use super::directory::{DataDirectory, create_directory, describe_io_error, quarantine_directory, replace_file};
 use super::erasure::ErasureTimer;
+use super::quarantine::erase_copies;
 use super::scrub::ScrubCursor;
 use super::unreadable::has_unreadable_file;
 use super::value_file::{SharedPath, WritePacer};
@@ -163,6 +164,10 @@ impl AppliedStorage for FileStorage {
             }
         }
         if maps.values().any(|map| map.may_be_erasing()) { Ok(()) } else { self.erasure_timer.record_completion() }
+    }
+
+    fn erase_quarantined_copies(&self) {
+        erase_copies(&self.path, self.erasure_timer.interval);
     }
 
     fn check_unreadable_maps(&self) -> DiskResult<()> {

@@ -12,7 +12,7 @@ use super::directory::{describe_io_error, replace_file};
 use crate::storage::DiskResult;
 
 pub(super) struct ErasureTimer {
-    interval: Duration,
+    pub interval: Duration,
     path: PathBuf,
     /// Its start and its length.
     period: Mutex<(Instant, Duration)>,

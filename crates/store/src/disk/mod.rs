@@ -13,6 +13,7 @@ mod full_disk;
 mod log;
 mod log_file;
 pub mod parity;
+mod quarantine;
 mod scrub;
 pub mod sector;
 mod sync_mark;

@@ -30,7 +30,7 @@ use crate::storage::{DiskError, DiskResult, StateValue};
 
 pub const FILE_EXTENSION: &str = "values";
 /// Beside the directories of the maps.
-const QUARANTINE_DIRECTORY_NAME: &str = "damaged";
+pub(super) const QUARANTINE_DIRECTORY_NAME: &str = "damaged";
 const CHECKSUM_BYTES: u64 = 8;
 /// The footer's size and checksum.
 type Trailer = [[u8; 8]; 2];

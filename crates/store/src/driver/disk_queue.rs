@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use quirelog_process::{Stage, StageTimer};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::node::{Input, Job, JobKind, LogWriter, NodeConfig};
+use crate::node::{Input, Job, JobKind, LogWriter, NodeConfig, NodeStatus, ReplicaStatus};
 use crate::storage::{DiskError, DiskResult, Disks, GroupId, LogWrite};
 
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(1);
@@ -168,6 +168,23 @@ impl DiskQueues {
             tokio::time::sleep(RECLAIM_INTERVAL).await;
             self.run_read_task(|disks| disks.applied.check_unreadable_maps().and(disks.applied.erase_dead_values()))
                 .await;
+        }
+    }
+
+    /// A copy may hold the only remains of a lost value, so `get_status` must show none.
+    pub async fn erase_quarantined_copies(self: &Arc<Self>, get_status: impl Fn() -> NodeStatus) -> Infallible {
+        loop {
+            tokio::time::sleep(RECLAIM_INTERVAL).await;
+            let NodeStatus { is_ready, replicas, .. } = get_status();
+            let is_intact =
+                |replica: &ReplicaStatus| replica.load_error.is_none() && replica.repair.lost_value_count == 0;
+            if is_ready && replicas.iter().all(is_intact) {
+                let erase_copies = |disks: &Disks| {
+                    disks.applied.erase_quarantined_copies();
+                    Ok(())
+                };
+                self.run_read_task(erase_copies).await;
+            }
         }
     }
 

@@ -103,6 +103,7 @@ impl Driver {
                 never = links::maintain_links(&driver, seeds) => match never {},
                 never = packet_loss::report_packet_loss(&driver) => match never {},
                 never = driver.disk_queues.reclaim_applied_space() => match never {},
+                never = driver.disk_queues.erase_quarantined_copies(|| driver.get_status()) => match never {},
                 never = driver.disk_queues.reclaim_log_space(&driver.config) => match never {},
                 never = driver.disk_queues.scrub_applied_state(&driver.config) => match never {},
             }

@@ -21,11 +21,11 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
     (5, 6, 1137399620465921963),
-    (6, 6, 1137399620465921963),
+    (6, 6, 11704915091415324103),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
-const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 3] = [
+const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 4] = [
     &[("Command", 14), ("ControlCommand", 12), ("LeaderCommand", 4), ("EditKind", 3), ("Tier", 2)],
     &[
         ("Command", 21),
@@ -51,6 +51,7 @@ const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 3] = [
         ("BulkCommand", 3),
         ("Precondition", 2),
     ],
+    &[("ArchiveCommand", 19)],
 ];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.
@@ -103,7 +104,9 @@ fn trace_released_schema(protocol_version: u32, variant_counts: &[(&str, u32)]) 
     }
     // `released_summaries_keep_their_encoding` shows that this field still has the encoding of its released type.
     let Some(ContainerFormat::Struct(fields)) = schema.get_mut("WorkflowSummary") else { panic!("expected a struct") };
-    fields[0].value = Format::Option(Box::new(Format::U64));
+    if protocol_version < 5 {
+        fields[0].value = Format::Option(Box::new(Format::U64));
+    }
     let (mut released_schema, mut names) = (Registry::new(), vec!["Command", "ControlCommand"]);
     while let Some(name) = names.pop() {
         // `ControlCommand` contains itself.

@@ -119,6 +119,10 @@ impl RestoreShardCommand {
                 format_time(plan.get_selecting_time_ms())
             );
         }
+        if progress.point.is_none() {
+            let progress = start_progress("checking", Some(plan.get_size_bytes()));
+            plan.check_segments(&|size_bytes| progress.inc(size_bytes)).await?;
+        }
         ensure!(self.accept_data_loss, "the backup has the shard as of {time}. {RISK}");
 
         let incomplete = "the restore is incomplete; the same command continues it";

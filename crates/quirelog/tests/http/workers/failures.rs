@@ -19,10 +19,8 @@ pub(super) async fn wait_for_name_record(api: &Api) {
     .await;
 }
 
-/// A known issue: see journal/bug-restored-cluster-lacks-worker-names.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the restored cluster refused the start")]
-async fn known_issue_start_waits_for_an_absent_worker_in_a_restored_cluster() {
+async fn start_waits_for_an_absent_worker_in_a_restored_cluster() {
     let start = async |api: &Api, id: &str| {
         api.send("PUT", &format_path(id), None, json!({"name": WORKFLOW_NAME}).to_string()).await
     };

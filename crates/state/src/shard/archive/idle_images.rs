@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use quirelog_faults::{Defect, has_defect};
-use quirelog_format::{PackId, SessionUid, SlotId};
+use quirelog_format::{PackId, SessionId, SessionUid, SlotId};
 use quirelog_protocol::shard::{BulkObject, ImageObject};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,17 @@ impl ShardMachine {
             && !self.retain_pack(pack, uid, size_bytes.into())
         {
             self.insert_garbage(pack, uid);
+        }
+    }
+
+    /// Ignores an object that is no longer the image of its session.
+    pub(super) fn retire_lost_images(&mut self, objects: &[(SessionId, PackId)]) {
+        for (session, pack) in objects {
+            let Some(&uid) = self.uids_by_id.get(session) else { continue };
+            let object = self.archive.idle_images.find_entry(session.slot(), uid).and_then(|entry| entry.object);
+            if object.is_some_and(|object| object.pack == *pack) {
+                self.retire_idle_image(session.slot(), uid);
+            }
         }
     }
 

@@ -133,6 +133,10 @@ pub struct RetainedPack {
 }
 
 impl Archive {
+    pub fn discard_event_chunk(&mut self, position: u64) {
+        self.queue.discard_chunk(position, self.state.start_position);
+    }
+
     pub fn flush(&mut self) -> impl Iterator<Item = StateWrite> + use<> {
         let mut writes = self.idle_images.flush();
         let is_default = self.state == ArchiveState::default() && self.extension == ArchiveExtension::default();
@@ -164,7 +168,7 @@ impl Archive {
         let is_stored = value.is_some();
         let (state, pack_count, extension, slot_count): (ArchiveState, usize, _, usize) =
             value.map(decode_state).transpose()?.unwrap_or_default();
-        let queue = EventQueue::load(storage, state.end_position)?;
+        let queue = EventQueue::load(storage, state.start_position..state.end_position)?;
         let idle_images = IdleImages::load(storage)?;
         let mut archive = Self { state, extension, is_stored, queue, idle_images, ..Self::default() };
         storage.scan_prefix(keys::RETAINED_PACK_PREFIX, &mut |key, value| {
@@ -203,6 +207,7 @@ impl ShardMachine {
                 self.acknowledge_events(start_position..end_position, &marks)?;
             }
             ArchiveCommand::ConfirmImages(objects) => self.confirm_idle_images(&objects),
+            ArchiveCommand::ReplaceImages(objects) => self.retire_lost_images(&objects),
             ArchiveCommand::Abandon { start_position } => {
                 if start_position == self.archive.state.start_position {
                     self.stop_recording();
@@ -226,6 +231,9 @@ impl ShardMachine {
             ArchiveQuery::GetCuts => Reply::Cuts { announced: state.announced, marked: state.marked },
             ArchiveQuery::GetStatus => Reply::ArchiveStatus(Box::new(self.get_archive_status())),
             ArchiveQuery::ReadEvents { position } if position == state.end_position => Reply::Blob(Default::default()),
+            ArchiveQuery::ReadEvents { position } if self.find_missing_events(position).is_some() => {
+                return Err(Rejection::ValueMissing);
+            }
             ArchiveQuery::ReadEvents { position } => {
                 let is_queued = (state.start_position..state.end_position).contains(&position);
                 let events = is_queued.then(|| self.archive.queue.read_events(position));

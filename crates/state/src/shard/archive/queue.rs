@@ -1,9 +1,10 @@
 //! The encoded events that the archiver has yet to acknowledge.
 //!
 //! A flush stores the new ones, and memory keeps a bounded part of those. Replicas differ in their chunks, and one may
-//! lack a chunk that was damaged, so no decision depends on this.
+//! lack a chunk that was damaged until a peer supplies its events, so no decision depends on this.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::Bytes;
 use quirelog_protocol::shard::Reply;
@@ -12,7 +13,7 @@ use crate::shard::{Answer, PendingRead, keys};
 use crate::storage::{StateStorage, StateWrite, StorageError, decode_payload, encode_parts};
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// A stored chunk that would exceed this is read from storage. If it is damaged there, the backup has a gap.
+/// A stored chunk that would exceed this is read from storage.
 const MAX_CACHED_BYTES: usize = 128 << 20;
 
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -22,6 +23,8 @@ pub struct EventQueue {
     open_chunk: Vec<u8>,
     open_position: u64,
     deleted_positions: Vec<u64>,
+    /// The end of each range of queued events that no chunk has, by its start. Both are boundaries of events.
+    holes: BTreeMap<u64, u64>,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -50,13 +53,42 @@ impl EventQueue {
 
     fn close_chunk(&mut self) {
         if !self.open_chunk.is_empty() {
-            let (size_bytes, events) = (self.open_chunk.len(), Some(Bytes::copy_from_slice(&self.open_chunk)));
+            let events = Bytes::copy_from_slice(&self.open_chunk);
             self.open_chunk.clear();
             self.open_chunk.shrink_to(2 * CHUNK_BYTES);
-            // The write replaces a chunk that an interrupted flush has left at this position.
-            let is_stored =
-                self.deleted_positions.extract_if(.., |position| *position == self.open_position).count() > 0;
-            self.chunks.insert(self.open_position, Chunk { size_bytes, events, is_stored, needs_write: true });
+            self.insert_chunk(self.open_position, events);
+        }
+    }
+
+    fn insert_chunk(&mut self, position: u64, events: Bytes) {
+        // The write replaces a chunk that an interrupted flush has left at this position, or a damaged one.
+        let is_stored = self.deleted_positions.extract_if(.., |deleted| *deleted == position).count() > 0;
+        let chunk = Chunk { size_bytes: events.len(), events: Some(events), is_stored, needs_write: true };
+        self.chunks.insert(position, chunk);
+    }
+
+    pub fn list_hole_positions(&self) -> impl Iterator<Item = u64> {
+        self.holes.keys().copied()
+    }
+
+    /// Returns the start of the hole that has `position`.
+    pub fn find_hole(&self, position: u64) -> Option<u64> {
+        self.holes.range(..=position).next_back().filter(|(_, end)| position < **end).map(|(start, _)| *start)
+    }
+
+    /// `events` are whole events from `position`. Returns whether a hole starts there and got some of them.
+    pub fn fill_hole(&mut self, position: u64, mut events: Bytes) -> bool {
+        let Some(&end) = self.holes.get(&position).filter(|_| !events.is_empty()) else { return false };
+        events.truncate((end - position) as usize);
+        self.holes.remove(&position);
+        self.insert_hole(position + events.len() as u64..end);
+        self.insert_chunk(position, events);
+        true
+    }
+
+    fn insert_hole(&mut self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.holes.insert(positions.start, positions.end);
         }
     }
 
@@ -80,15 +112,20 @@ impl EventQueue {
         let is_dead = |start: &u64, chunk: &mut Chunk| start + chunk.size_bytes as u64 <= position;
         let dead_chunks = self.chunks.extract_if(..position, is_dead);
         self.deleted_positions.extend(dead_chunks.filter(|(_, chunk)| chunk.is_stored).map(|(start, _)| start));
+        if let Some((_, end)) = self.holes.extract_if(..position, |_, _| true).last() {
+            self.insert_hole(position..end);
+        }
     }
 
-    /// Makes the next flush rewrite or delete the damaged chunk at `position`.
-    pub fn discard_chunk(&mut self, position: u64) {
+    /// Makes the next flush rewrite or delete the damaged chunk at `position`. The queue starts at `start_position`.
+    pub fn discard_chunk(&mut self, position: u64, start_position: u64) {
         match self.chunks.get_mut(&position) {
             Some(chunk) if chunk.events.is_some() => chunk.needs_write = true,
             _ if self.deleted_positions.contains(&position) => {}
             _ => {
-                self.chunks.remove(&position);
+                if let Some(chunk) = self.chunks.remove(&position) {
+                    self.insert_hole(position.max(start_position)..position + chunk.size_bytes as u64);
+                }
                 self.deleted_positions.push(position);
             }
         }
@@ -111,14 +148,14 @@ impl EventQueue {
         deletions.chain(new_chunks.into_iter().map(|(key, events)| encode_parts(key, &[&events])))
     }
 
-    /// Leaves out a damaged chunk, which costs a gap in the backup only if this replica leads. Also leaves out the
-    /// chunks from `end_position` on: a flush may store them before the state that has their events.
-    pub fn load(storage: &dyn StateStorage, end_position: u64) -> Result<Self, StorageError> {
+    /// A damaged chunk leaves a hole. Also leaves out the chunks after `positions`: a flush may store them before the state
+    /// that has their events.
+    pub fn load(storage: &dyn StateStorage, positions: Range<u64>) -> Result<Self, StorageError> {
         let (mut queue, mut loaded_bytes) = (Self::default(), 0);
         storage.scan_prefix(keys::EVENT_PREFIX, &mut |key, value| {
             if let Some(keys::Key::Events(position)) = keys::Key::parse(key) {
                 match decode_payload(key, value) {
-                    Ok(_) if position >= end_position => queue.deleted_positions.push(position),
+                    Ok(_) if position >= positions.end => queue.deleted_positions.push(position),
                     Ok(events) => {
                         let size_bytes = events.len();
                         loaded_bytes += size_bytes;
@@ -133,6 +170,12 @@ impl EventQueue {
             }
             Ok(())
         })?;
+        let chunk_ranges = queue.chunks.iter().map(|(start, chunk)| *start..start + chunk.size_bytes as u64);
+        let mut covered_position = positions.start;
+        for range in Vec::from_iter(chunk_ranges.chain(std::iter::once(positions.end..positions.end))) {
+            queue.insert_hole(covered_position..range.start);
+            covered_position = covered_position.max(range.end);
+        }
         Ok(queue)
     }
 }
@@ -160,7 +203,7 @@ mod tests {
             queue.push_event(position, &(position as u8));
             flush_queue(&mut queue, &mut storage);
         }
-        let queue = EventQueue::load(&storage, 1).unwrap();
+        let queue = EventQueue::load(&storage, 0..1).unwrap();
         assert_eq!([0, 1, 2].map(|position| read_events(&queue, position)), [Some(vec![0].into()), None, None]);
         (queue, storage)
     }
@@ -170,7 +213,7 @@ mod tests {
         let (mut queue, mut storage) = load_after_interrupted_flush();
         queue.push_event(1, &[7_u8, 8]);
         flush_queue(&mut queue, &mut storage);
-        let queue = EventQueue::load(&storage, 3).unwrap();
+        let queue = EventQueue::load(&storage, 0..3).unwrap();
         assert_eq!(
             [1, 2].map(|position| read_events(&queue, position)),
             [vec![7, 8], vec![8]].map(|events| Some(events.into()))

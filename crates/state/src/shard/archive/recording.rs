@@ -1,6 +1,6 @@
 //! Turns the shard's changes into events, and decides when a session gets an image and when a base starts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use quirelog_format::{CommitRecord, Lsn, PinId, SessionId, SessionUid, get_generation};
@@ -152,7 +152,23 @@ impl ShardMachine {
         self.archive.queue.trim(u64::MAX);
         self.archive.erasure.unarchived_deletes.drop_queued();
         self.abort_image_uploads(u64::MAX);
-        pins.into_iter().filter(|pin| !kept_pins.contains(pin)).for_each(|pin| self.remove_pin(pin));
+        self.remove_image_pins(pins.into_iter().filter(|pin| !kept_pins.contains(pin)));
+    }
+
+    /// An update of a session visits all of its pins, so each session gets only one.
+    fn remove_image_pins(&mut self, pins: impl Iterator<Item = PinId>) {
+        if !self.follows_rule(Rule::UncountedImages) {
+            return pins.for_each(|pin| self.remove_pin(pin));
+        }
+        let mut pins_by_uid = BTreeMap::<SessionUid, Vec<PinId>>::new();
+        for pin in pins {
+            if let Some(uid) = self.uids_by_pin.remove(&pin) {
+                pins_by_uid.entry(uid).or_default().push(pin);
+            }
+        }
+        for (uid, pins) in pins_by_uid {
+            self.update_session(uid, |_, session| pins.iter().for_each(|pin| drop(session.pins.remove(pin))));
+        }
     }
 
     /// Call it after every command.
@@ -267,7 +283,7 @@ impl ShardMachine {
 
     fn capture_image(&mut self, uid: SessionUid) {
         let session = &self.sessions[&uid];
-        if session.pins.len() - session.iterate_client_pins().count() >= self.get_max_image_pin_count() {
+        if !self.has_room_for_image(session) {
             return self.stop_recording();
         }
         let (session, pin) = (session.id.clone(), self.pin_image(uid));
@@ -319,7 +335,7 @@ impl ShardMachine {
         self.archive.queue.trim(positions.end);
         self.archive.erasure.unarchived_deletes.remove_archived(positions.end);
         self.abort_image_uploads(positions.end);
-        pins.into_iter().for_each(|image| self.remove_pin(image.pin));
+        self.remove_image_pins(pins.into_iter().map(|image| image.pin));
         self.advance_base(positions.end - positions.start);
         Ok(())
     }

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use metrics::counter;
 use quirelog_format::SessionId;
 use quirelog_protocol::control::NodeId;
-use quirelog_protocol::shard::Rejection;
-use quirelog_state::{Answer, MissingValue, ShardMachine, StorageError, is_value_intact};
+use quirelog_protocol::shard::{ArchiveQuery, Query, Rejection};
+use quirelog_state::{Answer, CopyRead, MissingValue, ShardMachine, StorageError, is_value_intact};
 use raft::ProgressState;
 use serde::Serialize;
 
@@ -144,9 +144,12 @@ impl Replica {
     /// Asks one member per call, so that a link carries at most one message of copies per heartbeat.
     pub(super) fn request_missing_values(&mut self, context: &mut Context) {
         let Some(machine) = self.get_shard() else { return };
-        let values = machine.list_missing_values().map(|(value, _)| value);
-        let unrequested_values = values.filter(|value| value.get_key() > self.repair.last_requested_key);
-        let values: Vec<_> = unrequested_values.take(MAX_REQUESTED_VALUE_COUNT).collect();
+        let is_unrequested = |value: &MissingValue| value.get_key() > self.repair.last_requested_key;
+        let values = machine.list_missing_values().map(|(value, _)| value).filter(is_unrequested);
+        let events = machine.list_missing_events().filter(is_unrequested).take(MAX_REQUESTED_VALUE_COUNT);
+        let mut values: Vec<_> = values.take(MAX_REQUESTED_VALUE_COUNT).chain(events).collect();
+        values.sort_by_cached_key(MissingValue::get_key);
+        values.truncate(MAX_REQUESTED_VALUE_COUNT);
         let last_key = values.get(MAX_REQUESTED_VALUE_COUNT - 1).map(MissingValue::get_key);
         self.repair.last_requested_key = last_key.unwrap_or_default();
         if values.is_empty() {
@@ -159,7 +162,7 @@ impl Replica {
         }
     }
 
-    /// Reads only storage, so a replica that cannot be loaded supplies copies too.
+    /// Except for the backup's queue this reads only storage, so a replica that cannot be loaded supplies copies too.
     pub(super) fn read_copies(&mut self, context: &mut Context, to: NodeId, min_index: u64, values: Vec<MissingValue>) {
         let flushed_index = self.raft.store().flushed.position.index;
         if self.is_installing() {
@@ -173,15 +176,17 @@ impl Replica {
         // Without a scrub, a damaged value would hide the session's intact ones. Each also has a checksum of its own.
         let view = context.applied.open_view(self.group);
         let view = StateView::new(if is_loaded { view } else { view.open_unverified() });
+        let reads: Vec<_> = values.into_iter().map(|value| CopyRead::new(value, self.get_shard())).collect();
         self.spawn_job(context, JobKind::Read, move |_| {
             let (mut copies, mut size_bytes, mut result) = (Vec::new(), 0, Ok(()));
-            for value in values {
-                match value.read_copy(&view) {
+            for read in reads {
+                let key = read.get_key();
+                match read.resolve(&view) {
                     Ok(copy) => {
                         size_bytes += copy.as_ref().map_or(0, Bytes::len);
-                        copies.push((value.get_key(), copy));
+                        copies.push((key, copy));
                     }
-                    Err(StorageError::Corrupt(_)) if !is_loaded => copies.push((value.get_key(), None)),
+                    Err(StorageError::Corrupt(_)) if !is_loaded => copies.push((key, None)),
                     Err(error) => result = Err(error.into()),
                 }
                 if size_bytes >= max_bytes {
@@ -214,6 +219,12 @@ impl Replica {
                 }
             }
         }
+    }
+
+    /// Whether `query` reads queued events of which no member has a copy.
+    pub(super) fn reads_lost_events(&self, query: &Query) -> bool {
+        let &Query::Archive(ArchiveQuery::ReadEvents { position }) = query else { return false };
+        self.get_shard().and_then(|machine| machine.find_missing_events(position)).is_some_and(|key| self.is_lost(&key))
     }
 
     /// The rejection of an `answer` that needs a missing value.

@@ -310,7 +310,10 @@ impl Replica {
             }
             (answer, None) => Ok(answer),
         };
-        let answers = queries.iter().map(answer_query).collect();
+        let mut answers: Vec<_> = queries.iter().map(answer_query).collect();
+        for (_, answer) in queries.iter().zip(&mut answers).filter(|(query, _)| self.reads_lost_events(query)) {
+            *answer = Err(Rejection::NotFound);
+        }
         self.send_answers(context, answers, responder);
     }
 

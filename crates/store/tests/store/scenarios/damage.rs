@@ -6,7 +6,7 @@ use bytes::Bytes;
 use quirelog_format::{PackId, SessionId, ShardId};
 use quirelog_protocol::control::NodeId;
 use quirelog_protocol::envelope::{CommandBatch, RequestBody, ResponseBody};
-use quirelog_protocol::shard::{Command, OpenRequest, Query, Rejection, Reply};
+use quirelog_protocol::shard::{ArchiveCommand, ArchiveQuery, Command, OpenRequest, Query, Rejection, Reply};
 use quirelog_store::memory::DiskImage;
 use quirelog_store::node::{Input, RecoveryOutcome, ReplicaStatus, force_recovery};
 use quirelog_store::storage::{AppliedStorage, AppliedView, DiskError, DiskResult, GroupId};
@@ -449,4 +449,69 @@ fn sole_voter_with_a_damaged_value_serves_its_other_sessions() {
         cluster.kill_node(1);
         cluster.start_node(1);
     }
+}
+
+fn query_archive(cluster: &mut Cluster, query: ArchiveQuery) -> Result<Reply, Rejection> {
+    call_shard(cluster, RequestBody::Queries { shard: ShardId(0), queries: vec![Query::Archive(query)] })
+}
+
+/// Retries while the leader fetches a copy.
+fn read_event_queue(cluster: &mut Cluster) -> Result<Vec<u8>, Rejection> {
+    let Reply::ArchiveStatus(status) = query_archive(cluster, ArchiveQuery::GetStatus)? else { unreachable!() };
+    let (mut events, mut retry_count) = (Vec::new(), 0);
+    while let position = status.start_position + events.len() as u64
+        && position < status.end_position
+    {
+        match query_archive(cluster, ArchiveQuery::ReadEvents { position }) {
+            Ok(Reply::Blob(bytes)) => events.extend(bytes),
+            Err(Rejection::ValueMissing) if retry_count < LONG_WAIT_TICKS => {
+                cluster.run_ticks(1);
+                retry_count += 1;
+            }
+            result => return Err(result.unwrap_err()),
+        }
+    }
+    Ok(events)
+}
+
+/// Restarts every node, with the stored queue of `damaged_nodes` damaged. Returns the events from before.
+fn restart_with_damaged_queues(cluster: &mut Cluster, damaged_nodes: &[u64]) -> Vec<u8> {
+    let configure = Command::Archive(ArchiveCommand::Configure { retention_ms: 60_000, time_ms: 1 });
+    unwrap_reply(cluster.call_leader(wrap_command(&configure)));
+    cluster.commit_records(MANY_RECORDS);
+    cluster.run_ticks(FLUSH_TICKS);
+    let events = read_event_queue(cluster).unwrap();
+    for node in 1..=3 {
+        cluster.kill_node(node);
+        let disk = cluster.get_disk(node);
+        let mut image = disk.image.lock();
+        let map = Arc::make_mut(image.maps.get_mut(&SHARD).unwrap());
+        let keys = Vec::from_iter(map.values.keys().filter(|key| key.starts_with(b"j")).cloned());
+        assert!(!keys.is_empty());
+        keys.iter().filter(|_| damaged_nodes.contains(&node)).for_each(|key| map.flip_bit(key, 0));
+    }
+    (1..=3).for_each(|node| cluster.start_node(node));
+    events
+}
+
+#[test]
+fn damaged_backup_queue_is_restored_from_the_only_intact_replica() {
+    for damaged_nodes in [[1, 2], [2, 3], [1, 3]] {
+        let mut cluster = Cluster::create(3);
+        let events = restart_with_damaged_queues(&mut cluster, &damaged_nodes);
+        assert!(read_event_queue(&mut cluster) == Ok(events.clone()), "damaged nodes: {damaged_nodes:?}");
+        cluster.run_ticks(LONG_WAIT_TICKS + FLUSH_TICKS);
+        (1..=3).for_each(|node| cluster.kill_node(node));
+        damaged_nodes.into_iter().for_each(|node| cluster.start_node(node));
+        let intact_node = (1..=3).find(|node| !damaged_nodes.contains(node)).unwrap();
+        cluster.restore_node(intact_node, DiskImage::default());
+        assert!(read_event_queue(&mut cluster) == Ok(events), "nodes {damaged_nodes:?} have not stored the copy");
+    }
+}
+
+#[test]
+fn backup_queue_that_is_damaged_on_every_replica_is_reported_as_gone() {
+    let mut cluster = Cluster::create(3);
+    restart_with_damaged_queues(&mut cluster, &[1, 2, 3]);
+    assert_eq!(read_event_queue(&mut cluster), Err(Rejection::NotFound));
 }

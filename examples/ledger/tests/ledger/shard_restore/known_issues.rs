@@ -3,10 +3,8 @@
 use super::records::*;
 use super::*;
 
-/// See `journal/bug-damaged-segment-blocks-shard-restore.md`.
 #[tokio::test]
-#[should_panic(expected = "an earlier run began to restore the state of")]
-async fn known_issue_earlier_cut_is_restored_after_a_damaged_segment_has_failed_the_command() {
+async fn earlier_cut_is_restored_after_a_damaged_segment_has_failed_the_command() {
     let mut fixture = Fixture::start(2, 1, false).await.unwrap();
     // The first cut may be too late for its own time to select it.
     fixture.cluster.wait_for_backup().await;

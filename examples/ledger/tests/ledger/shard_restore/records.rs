@@ -76,12 +76,26 @@ pub async fn run_lost_transfer(fixture: &Fixture) -> Result<String> {
 async fn repeated_command_keeps_the_message_of_a_sender_that_was_purged_since() {
     let mut fixture = Fixture::start(2, 1, false).await.unwrap();
     let earlier_time = run_lost_transfer(&fixture).await.unwrap();
+    // Its last step is in the sender's last segment.
+    const SENDER_MARKER: &str = "marker-of-the-sender";
+    let sql = format!("CREATE TABLE notes AS SELECT randomblob(300) || '{SENDER_MARKER}' || randomblob(300)");
+    fixture.healthy[0].transact(&[Statement::new(sql)]).await.unwrap();
     lose_shard(&mut fixture).await.unwrap();
+    assert!(!find_objects(&fixture, SENDER_MARKER, "/segments/").await.unwrap().is_empty());
     assert_eq!(restore_shard_at(&fixture, &earlier_time).await.unwrap()["redelivered_message_count"], 1);
-    erase_session(&fixture, &fixture.healthy[0]).await.unwrap();
+    fixture.healthy[0].delete().await.unwrap();
+    fixture.healthy[0].purge().await.unwrap();
+    let is_sender_erased =
+        async || find_objects(&fixture, SENDER_MARKER, "/segments/").await.ok()?.is_empty().then_some(());
+    wait_until("the purge has rewritten the sender's segments", is_sender_erased).await;
     let report = restore_shard_at(&fixture, &earlier_time).await.unwrap();
     assert_ne!(report["redelivered_message_count"], 0, "the repeat dropped the planned message");
+    assert!(!find_objects(&fixture, MARKER, "/meta/restored-").await.unwrap().is_empty());
+    let status = fixture.cluster.get_backup_status().await.unwrap();
+    assert_eq!(status["pending_purge_count"], 1, "the purge is complete although a record has its message");
     fixture.cluster.client.release_workflows().await.unwrap();
+    wait_for_purges(&fixture).await;
+    assert!(find_objects(&fixture, MARKER, "/meta/restored-").await.unwrap().is_empty());
     fixture.release_held_sessions(&report).await.unwrap();
     let expected_transfers = [(describe_transfer(&fixture.healthy.remove(0), MARKER), vec![11])].into();
     wait_until("the credit has arrived", async || {
