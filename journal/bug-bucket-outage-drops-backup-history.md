@@ -14,7 +14,7 @@ Its expected failure asserted such a refusal, and is deleted; `large_steps_commi
 | --- | --- | --- |
 | [The throttle](backup-backpressure.md) starts at half of the room, and a burst can exceed the other half | A commit that is large for its shard reserves room first (`crates/pages/src/backup_room.rs`). Without room it waits for an upload, unless the queue's start has stood still for 4 s | `burst_above_half_of_a_small_budget_leaves_no_gap_on_a_healthy_bucket` |
 | A throttled commit proceeded after 4 s, so enough writers exceeded any upload rate | It waits for up to 16 s while the queue's start moves | `writers_that_wait_for_over_four_seconds_leave_no_gap_on_a_healthy_bucket` |
-| The shard dropped its queue at 1,024 images of a session | From cluster version 6 it counts none. An acknowledgement removes a session's pins in one update instead of one each, which was quadratic. Each further image of a throttled session waits 1 ms longer, up to 4 s, since every edit visits the pins | `thousands_of_images_of_one_session_leave_no_gap_if_the_budget_has_room` |
+| The shard dropped its queue at 1,024 images of a session | From cluster version 6 it counts none. An acknowledgement removes a session's pins in one update instead of one each, which was quadratic. Each further image of a throttled session waits 1 ms longer, up to 4 s, since every edit visits the pins | `over_a_thousand_images_of_one_session_leave_no_gap_if_the_budget_has_room` |
 
 **Rejected, on paper.** A refusal of credit and of staged blobs in the shard would be exact across processes. But the shard has no clock that tells a failing bucket from a busy one, and a denial of credit fails a step.
 

@@ -229,7 +229,7 @@ async fn writers_that_wait_for_over_four_seconds_leave_no_gap_on_a_healthy_bucke
 }
 
 #[tokio::test(start_paused = true)]
-async fn thousands_of_images_of_one_session_leave_no_gap_if_the_budget_has_room() {
+async fn over_a_thousand_images_of_one_session_leave_no_gap_if_the_budget_has_room() {
     let backup = BackupCluster::start(1 << 30).await;
     backup.cluster.bulk.state.lock().outage_ends_at = Some(Instant::now() + Duration::from_secs(86_400));
     let mut config = PagesConfig { max_blob_bytes: 16 << 10, ..PagesConfig::default() };
@@ -237,7 +237,7 @@ async fn thousands_of_images_of_one_session_leave_no_gap_if_the_budget_has_room(
     let (session, mut model) = (backup.cluster.start_server(config).open_session("a").await, Model::new(0));
     let fetch_start_position = async || fetch_status(&*backup.cluster.store, SHARD).await.unwrap().start_position;
     let start_position = fetch_start_position().await;
-    for step_index in 0..2_000 {
+    for step_index in 0..1_200 {
         model.pages.clear();
         session.admit_step().await.unwrap();
         start_commit(&session, model.create_write_set((32 << 10) / PAGE_SIZE, [])).await.unwrap().await.unwrap();

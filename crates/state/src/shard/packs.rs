@@ -132,12 +132,17 @@ impl ShardMachine {
         if session.is_deleted {
             self.retire_idle_image(session.id.slot(), session.uid);
         }
-        let pinned_ids: BTreeSet<PackId> =
-            session.iterate_effective_pins().flat_map(|pin| &pin.manifest.packs).map(|info| info.id).collect();
-        let is_dead = |id: &PackId, pack: &mut Pack| {
-            matches!(pack.state, PackState::Aborted | PackState::Unlinked) && !pinned_ids.contains(id)
-        };
-        for (id, pack) in session.packs.extract_if(.., is_dead) {
+        let is_unused = |(_, pack): &(&PackId, &Pack)| matches!(pack.state, PackState::Aborted | PackState::Unlinked);
+        let mut dead_ids: BTreeSet<PackId> = session.packs.iter().filter(is_unused).map(|(id, _)| *id).collect();
+        // In an outage of the bucket a session can have thousands of pins, each with all of its packs.
+        let mut pinned_packs = session.iterate_effective_pins().flat_map(|pin| &pin.manifest.packs);
+        while !dead_ids.is_empty()
+            && let Some(info) = pinned_packs.next()
+        {
+            dead_ids.remove(&info.id);
+        }
+        drop(pinned_packs);
+        for (id, pack) in session.packs.extract_if(.., |id, _| dead_ids.contains(id)) {
             self.uids_by_pack.remove(&id);
             self.delete_blob(id, &pack);
             if pack.object_size_bytes.is_some_and(|size_bytes| self.retain_pack(id, session.uid, size_bytes)) {
