@@ -40,6 +40,8 @@ pub struct ProgressMonitor {
     states: BTreeMap<NodeId, (bool, u64)>,
     /// The commit index at the previous tick.
     sampled_commit_index: u64,
+    /// The ticks for which the commit index has stayed below the end of the leader's log without rising.
+    pub(super) commit_wait_ticks: u64,
     lags: BTreeMap<NodeId, Lag>,
 }
 
@@ -107,7 +109,10 @@ impl Replica {
                 lag.slow_until_tick = context.tick + SLOW_TICKS;
             }
         }
-        monitor.sampled_commit_index = self.raft.raft.raft_log.committed;
+        let log = &self.raft.raft.raft_log;
+        let is_waiting = monitor.sampled_commit_index == log.committed && log.committed < log.last_index();
+        monitor.commit_wait_ticks = if is_waiting { monitor.commit_wait_ticks + 1 } else { 0 };
+        monitor.sampled_commit_index = log.committed;
         self.leadership = Some(leadership);
     }
 

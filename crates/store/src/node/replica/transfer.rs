@@ -9,7 +9,7 @@ use quirelog_protocol::control::NodeId;
 
 use super::Replica;
 use super::placement::ProgressMonitor;
-use crate::node::config::to_ticks;
+use crate::node::config::{DISK_STALL_TICKS, to_ticks};
 use crate::node::context::Context;
 
 /// A transfer blocks proposals until it ends, so a failed one is not repeated at once.
@@ -19,7 +19,7 @@ const REPEAT_TICKS: u64 = to_ticks(30_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum TransferReason {
-    /// A collection waits, and may need the one member that only another voter can reach.
+    /// A collection or a commit waits, and may need a member that only another voter can reach.
     UnreachableVoter,
     /// A leader applies only what its own disk holds, and proposes nothing while its flush is overdue.
     StalledDisk,
@@ -82,10 +82,24 @@ impl Replica {
         let (monitor, placement) = (&leadership.monitor, context.get_placement(self.group));
         let waited_ticks = leadership.collector.count_waited_ticks();
         let reaches_all = |member: NodeId| self.reaches_all_voters(context, member);
-        let is_cut_off = waited_ticks >= context.config.election_ticks && !reaches_all(node);
-        let needs_full_reach = is_cut_off || (waited_ticks > context.config.heartbeat_ticks && reaches_all(node));
+        let is_commit_stalled = monitor.commit_wait_ticks >= context.config.election_ticks;
+        let is_cut_off = (waited_ticks >= context.config.election_ticks || is_commit_stalled) && !reaches_all(node);
         let fault = self.find_own_fault(context, monitor, is_cut_off);
         let is_placed = placement.contains(&node);
+        // While nothing commits, a follower with a stalled log shows no lag.
+        let has_uncommitted_entry = |member: NodeId| {
+            let raft = &self.raft.raft;
+            raft.prs().get(member.0).is_some_and(|progress| progress.matched > raft.raft_log.committed)
+        };
+        // Among five voters, a successor may reach a healthy majority although it misses a second faulty node.
+        let is_any_reach_enough =
+            monitor.commit_wait_ticks >= DISK_STALL_TICKS && self.raft.store().membership.voters.len() > 3;
+        // While a voter lags, a preferred replica that reaches fewer voters may have no majority.
+        let has_lagging_voter =
+            placement.iter().any(|&member| member != node && !monitor.is_stable(member, context.tick));
+        let keeps_reach =
+            waited_ticks > context.config.heartbeat_ticks || (fault.is_none() && is_placed && has_lagging_voter);
+        let needs_full_reach = (is_cut_off && !is_any_reach_enough) || (keeps_reach && reaches_all(node));
         let is_fast_enough =
             |member: NodeId| monitor.has_no_lag(member, context.tick) && !self.is_remote(context, member);
         let successor =
@@ -94,6 +108,7 @@ impl Replica {
                     && self.raft.store().membership.voters.contains(&member)
                     && monitor.is_stable(member, context.tick)
                     && (!needs_full_reach || reaches_all(member))
+                    && (!is_commit_stalled || has_uncommitted_entry(member))
                     && (is_fast_enough(member) || !is_placed)
             })?;
         let reason = if is_placed { TransferReason::PreferredLeader } else { TransferReason::RemovedFromPlacement };

@@ -91,3 +91,56 @@ fn replica_with_a_stalled_log_abstains_instead_of_holding_votes() {
     let response = response.poll_response();
     assert!(matches!(response, Some(ResponseBody::Votes(Votes::Abstained))), "{response:?}");
 }
+
+/// The stalled follower answers heartbeats, so the leader hears a majority with which it cannot commit.
+#[test]
+fn leadership_leaves_a_replica_that_reaches_a_majority_only_with_a_stalled_log() {
+    for (stalled_index, healthy_index) in [(1, 2), (2, 1), (4, 3)] {
+        for mut cluster in [Cluster::create_with_five_replicas(5, None), Cluster::create_five_on_leader_path(None)] {
+            let nodes @ [leader, ..] = cluster.get_five_roles();
+            let (stalled, healthy) = (nodes[stalled_index], nodes[healthy_index]);
+            let unreachable_nodes = nodes.into_iter().filter(|node| ![leader, stalled, healthy].contains(node));
+            cluster.partitioned_pairs = unreachable_nodes.map(|node| [leader, node]).collect();
+            cluster.stalled_logs.insert(stalled);
+            let start_tick = cluster.tick;
+            cluster.assert_nothing_lost();
+            assert!(cluster.tick - start_tick < LONG_WAIT_TICKS, "the commit took {} ticks", cluster.tick - start_tick);
+
+            // The preferred leader could not win an election.
+            let term = cluster.get_replica(healthy, SHARD).unwrap().term;
+            cluster.run_ticks(10 * LONG_WAIT_TICKS);
+            assert_eq!(cluster.get_replica(healthy, SHARD).unwrap().term, term);
+            (cluster.partitioned_pairs, cluster.stalled_logs) = Default::default();
+            cluster.wait_until_settled();
+            cluster.assert_nothing_lost();
+        }
+    }
+}
+
+/// The commit index needs the leader's own log, so the leader never lags behind it.
+#[test]
+fn leadership_leaves_a_stalled_log_that_is_cut_off_from_a_follower() {
+    for unreachable_index in [1, 2] {
+        for mut cluster in [Cluster::create(3), Cluster::create_on_leader_path(3, None)] {
+            let nodes @ [leader, ..] = cluster.get_roles();
+            cluster.partitioned_pairs = [[leader, nodes[unreachable_index]]].into();
+            cluster.stalled_logs.insert(leader);
+            let start_tick = cluster.tick;
+            cluster.assert_nothing_lost();
+            assert!(cluster.tick - start_tick < LONG_WAIT_TICKS, "the commit took {} ticks", cluster.tick - start_tick);
+        }
+    }
+}
+
+#[test]
+fn leadership_leaves_a_stalled_log_that_is_cut_off_from_a_follower_while_a_fifth_voter_is_dead() {
+    for mut cluster in [Cluster::create_with_five_replicas(5, None), Cluster::create_five_on_leader_path(None)] {
+        let [leader, unreachable, _, _, dead] = cluster.get_five_roles();
+        cluster.kill_node(dead);
+        cluster.partitioned_pairs = [[leader, unreachable]].into();
+        cluster.stalled_logs.insert(leader);
+        let start_tick = cluster.tick;
+        cluster.assert_nothing_lost();
+        assert!(cluster.tick - start_tick < 2 * LONG_WAIT_TICKS, "the commit took {} ticks", cluster.tick - start_tick);
+    }
+}
