@@ -9,7 +9,8 @@ that the *placement* had a live majority. Without the live one the group had two
 
 A voter that does not keep up now leaves first. That never lowers the margin, and once none is left, the placement's majority is one of every remaining membership.
 
-The change still opens an ensemble of three whose members may have died within the last second. Two such deaths stall its collections, as they would a second later with three replicas.
+The change still opens an ensemble of three whose members may have died within the last second. Two such deaths stall its collections, as they would a second later with three replicas. No design removes that: every change has a moment from which
+two of the three are a quorum, and a death just before it cannot be told from one just after. Asking the members first only moves that moment.
 
 ## Two planned stops released each other
 

@@ -1,5 +1,7 @@
 //! Groups of five, under two faults at once and under those that three replicas in three zones survive.
 
+use std::collections::BTreeSet;
+
 use quirelog_faults::{Defect, set_thread_defect};
 use quirelog_protocol::control::{ControlCommand, NodeId, ReplicaCount};
 use quirelog_protocol::envelope::ResponseBody;
@@ -339,9 +341,24 @@ fn planned_reboots_resume_once_two_stopped_voters_have_been_silent_for_the_delay
     cluster.assert_nothing_lost();
 }
 
+/// Panics with "the shard waits for the absent node" only if the start of `absent_node` then ends the wait without a loss.
+#[track_caller]
+fn assert_resumes_without(cluster: &mut Cluster, absent_node: u64) {
+    cluster.run_ticks(RECOVERY_TICKS);
+    let is_waiting = cluster.find_leader(SHARD).is_none();
+    if is_waiting {
+        let replicas = cluster.list_running_nodes().into_iter().filter_map(|node| cluster.get_replica(node, SHARD));
+        let awaited_nodes = BTreeSet::from_iter(replicas.flat_map(|replica| replica.awaited_nodes));
+        assert_eq!(awaited_nodes, [NodeId(absent_node)].into());
+        cluster.start_node(absent_node);
+    }
+    cluster.assert_nothing_lost();
+    assert!(!is_waiting, "the shard waits for the absent node");
+}
+
 /// The absent node holds the joint registration of its two partners, and may only be cut off.
 #[test]
-#[should_panic(expected = "timed out")]
+#[should_panic(expected = "the shard waits for the absent node")]
 fn known_issue_four_nodes_resume_without_one_of_three_that_were_restricted() {
     let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
     let nodes = cluster.get_five_roles();
@@ -349,12 +366,12 @@ fn known_issue_four_nodes_resume_without_one_of_three_that_were_restricted() {
     wait_until_restricted(&mut cluster, &nodes[..3]);
     nodes[..3].iter().for_each(|&node| cluster.kill_node(node));
     nodes[1..].iter().for_each(|&node| cluster.start_node(node));
-    cluster.assert_nothing_lost();
+    assert_resumes_without(&mut cluster, nodes[0]);
 }
 
 /// Four live voters are no bare majority, so none of them is restricted.
 #[test]
-#[should_panic(expected = "timed out")]
+#[should_panic(expected = "the shard waits for the absent node")]
 fn known_issue_two_empty_disks_resume_long_after_one_voter_has_died() {
     let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
     let [_, second, third, _, fifth] = cluster.get_five_roles();
@@ -363,6 +380,27 @@ fn known_issue_two_empty_disks_resume_long_after_one_voter_has_died() {
     [second, third]
         .into_iter()
         .for_each(|node| inject_fault(&mut cluster, node, Fault::EmptyDisk, &DiskImage::default()));
+    assert_resumes_without(&mut cluster, fifth);
+}
+
+/// The first and the fourth voter see the inputs of the test above, and serving would lose the last record.
+#[test]
+fn two_empty_disks_wait_for_a_voter_that_has_committed_with_them_unseen() {
+    let mut cluster = Cluster::create_with_five_replicas(5, Some(DELAY_TICKS));
+    let [first, second, third, fourth, fifth] = cluster.get_five_roles();
+    cluster.kill_node(fifth);
+    cluster.run_ticks(LONG_WAIT_TICKS + DELAY_TICKS);
+    let list_pairs = |node| [second, third, fifth].map(|other| [node, other]);
+    cluster.partitioned_pairs = [first, fourth].into_iter().flat_map(list_pairs).collect();
+    cluster.start_node(fifth);
+    cluster.assert_nothing_lost();
+    cluster.kill_node(fifth);
+    for node in [second, third] {
+        inject_fault(&mut cluster, node, Fault::EmptyDisk, &DiskImage::default());
+    }
+    cluster.partitioned_pairs.clear();
+    cluster.assert_no_leader();
+    cluster.start_node(fifth);
     cluster.assert_nothing_lost();
 }
 
