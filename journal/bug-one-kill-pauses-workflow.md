@@ -1,15 +1,21 @@
-# One kill during a step pauses a workflow that an earlier kill made a suspect
-
-**Status.** Open.
+# One kill during a step paused a workflow that an earlier kill had made a suspect
 
 **Found by** an independent model tester of limits and tiers.
 
 **Symptom.** A serving process was killed within 1 s after an overdue workflow had committed a step. Its successor was killed once during the next step. The workflow, a
 `sql_script`, was paused with "its code ended a serving process". With 1.5 s before the first kill it completed.
 
-**Cause.** By reading: `crates/workflow/src/runtime/crashes.rs` ends the tracking up to 1 s after the commit, and `crates/state/src/control/crash_table.rs` stores `Suspected`
-without a position in the journal. So progress does not clear it.
+**Cause.** The tracking ends up to 1 s after the commit, and the control group's evidence named only the workflow. So progress that was not reported did not clear it.
 
-**Not fixed.** Not yet attempted. Storing that position changes a replicated command, and so needs a new cluster version.
+| Option | Verdict |
+| --- | --- |
+| Report the commit at once | Narrows the window to a round trip, and leaves it |
+| Store the journal's position beside each state | Changes the stored table and the reply that lists it |
+| **Make the position part of the code's name** | Chosen. The control group's rules stay as they are |
 
-**Test.** None yet.
+**Fix.** From cluster version 6, an inherited workflow is tracked as `CodeUnit::WorkflowStep`, with the length of its journal. The next owner clears the evidence against any other step, a blame included.
+A report of a fatal signal or of a growth comes from a thread that does not know the position. It still names the workflow, which is then tracked under that name, so it is never two suspects twice.
+
+**Cost.** Until `cluster set-version 6` the bug remains.
+
+**Test.** `kills_during_different_steps_pause_no_workflow` in the ledger example's `crashes.rs`.

@@ -9,9 +9,18 @@ first. That was not built. One abort anywhere in the program, or one `exit` of a
 A longer period costs each start and each new session a round trip to the control group, so it is ten minutes only after a crash that was reported without a name, which the control group tells the processes.
 After a `SIGKILL`, which looks like a machine's failure, a later request still ends a process each time.
 
-**One suspect in two processes.** A decoder that uses up the memory took three crashes in some runs in which the first process was restarted at once. The last two came within 0.5 s of each other. Probably the restarted process took the slot back
-and got the repeated request, while the other was still decoding: nothing keeps a suspect from running in two processes. Without the restart, 18 of 18 runs took two. It depends on timing, so it has no test.
+The same holds for a [short Rust workflow](one-record-workflows.md) whose start is repeated under a new key, since it leaves no row.
+
+| Option, not built | Why |
+| --- | --- |
+| Track all such code for ten minutes after any loss | Every start then waits for the control group, and short workflows lose their single record, when the cluster has the least to spare |
+| The same for a few requests a second | Misses the fatal request under load, and two kills would fail a long migration for good |
+| A record in the cache directory, read at the restart | Needs no round trip, and is the one left to try. It helps only where a process returns to its directory |
+
+**Why not name a spawned thread's parent?** A thread inherits some settings from its creator, such as its name. But a pool's threads outlive the code that made the pool grow, so that would blame innocent workflows.
+
+A third case, [one suspect in two processes](bug-suspect-runs-in-two-processes.md), is fixed.
 
 **Tests.** `known_issue_workflow_whose_thread_aborts_beside_another_is_paused_after_two_crashes` and `migration_whose_thread_aborts_fails_although_its_requests_come_late` in the ledger example's `crashes.rs`.
 The expected failures for late requests are `known_issue_migration_that_kills_its_process_fails_although_its_requests_come_late` and
-`known_issue_input_whose_decoder_kills_its_process_is_refused_although_its_requests_come_late`.
+`known_issue_input_whose_decoder_kills_its_process_is_refused_although_its_requests_come_late`. That for short workflows is `known_issue_short_workflow_that_kills_its_process_is_paused_although_its_starts_have_new_keys`.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use quirelog_format::{SLOT_COUNT, SessionId};
 use quirelog_protocol::Store;
 use quirelog_protocol::control::{ClusterMap, ControlCommand, ControlReply, ControlRequest};
-use quirelog_protocol::crash::{CodeEvent, CrashCommand, CrashState};
+use quirelog_protocol::crash::{CODE_CLAIM_VERSION, CodeEvent, CrashCommand, CrashState};
 pub use quirelog_protocol::crash::{CodeId, CodeUnit};
 use quirelog_watchdog::{CRASH_REPORT_TIMEOUT, CrashListener, SectionCrashListener};
 use tokio::runtime::Handle;
@@ -28,6 +28,8 @@ use crate::session::{MigrationId, Session};
 /// Code runs unobserved rather than wait longer for the control group, which is not on the commit path.
 const CONTROL_TIMEOUT: Duration = Duration::from_millis(500);
 const CONTROL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long suspected code waits while another process runs it. That process may have hung instead of ending.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(30);
 /// Work that becomes due this long after a takeover may repeat a request whose commit was lost with the former owner.
 const REPEAT_PERIOD_MS: u64 = 1_000;
 /// How long a request may be the repeat of one that caused a crash which was reported without a name.
@@ -75,6 +77,8 @@ pub enum CodeAdmission {
 pub struct TrackingGuard {
     monitor: Arc<CrashMonitor>,
     code: CodeId,
+    /// `Finished`, or `Withdrawn` for a claim.
+    end_event: CodeEvent,
     _isolation_permit: Option<OwnedSemaphorePermit>,
 }
 
@@ -168,32 +172,91 @@ impl CrashMonitor {
     }
 
     pub fn has_evidence(&self, session: &SessionId) -> bool {
-        let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
-        self.states.load().range(first_code..).next().is_some_and(|(code, _)| code.session.as_ref() == Some(session))
+        list_session_code(&self.states.load(), session).next().is_some()
+    }
+
+    /// Names the code that the workflow `id` runs next, and ends the suspicion of its earlier steps. A process may have been lost
+    /// between such a step's commit and its report of that.
+    pub fn identify_workflow(&self, session: &SessionId, id: &str, journal_key: i64, entry_count: u32) -> CodeId {
+        let identify = |unit| CodeId { session: Some(session.clone()), unit };
+        let (workflow, states) = (identify(CodeUnit::Workflow { id: id.to_owned() }), self.states.load());
+        // A report of a signal or of a growth names no step.
+        let code = if states.contains_key(&workflow) || !self.supports_claims() {
+            workflow
+        } else {
+            identify(CodeUnit::WorkflowStep { id: id.to_owned(), journal_key, entry_count })
+        };
+        let is_outdated = |other: &&CodeId| {
+            **other != code && matches!(&other.unit, CodeUnit::WorkflowStep { id: other_id, .. } if other_id == id)
+        };
+        for outdated_code in list_session_code(&states, session).filter(is_outdated) {
+            self.queue_clearance(outdated_code.clone());
+        }
+        code
+    }
+
+    fn supports_claims(&self) -> bool {
+        let engine = self.engine.upgrade();
+        engine.is_some_and(|engine| engine.membership.get_routes().map.cluster_version >= CODE_CLAIM_VERSION)
     }
 
     /// Call it before `code` runs.
     pub async fn admit_code(self: &Arc<Self>, code: CodeId, is_inherited: bool) -> CodeAdmission {
-        let isolation_permit = match self.find_state(&code) {
-            Some(CrashState::Blamed { cause }) => {
-                return CodeAdmission::Blamed { reason: format!("its code ended a serving process: {cause}") };
-            }
-            Some(CrashState::Isolated) => self.isolation.clone().acquire_owned().await.ok(),
-            Some(CrashState::Suspected) => None,
-            None if is_inherited => None,
-            None => return CodeAdmission::Untracked,
-        };
+        let mut state = self.find_state(&code);
+        if state.is_none() && !is_inherited {
+            return CodeAdmission::Untracked;
+        }
+        let (mut isolation_permit, mut _claim) = (None, None);
+        if state == Some(CrashState::Isolated) {
+            isolation_permit = self.isolation.clone().acquire_owned().await.ok();
+        }
+        if matches!(state, Some(CrashState::Suspected | CrashState::Isolated)) && self.supports_claims() {
+            _claim = Some(self.track_code(code.clone(), CodeEvent::Claimed));
+            _ = Box::pin(timeout(CLAIM_TIMEOUT, self.wait_for_claim(&code))).await;
+            state = self.find_state(&code);
+        }
+        if let Some(CrashState::Blamed { cause }) = state {
+            return CodeAdmission::Blamed { reason: format!("its code ended a serving process: {cause}") };
+        }
         let mut guard = self.track_code(code, if is_inherited { CodeEvent::Inherited } else { CodeEvent::Started });
         guard._isolation_permit = isolation_permit;
         self.flush_events().await;
         CodeAdmission::Tracked(guard)
     }
 
+    /// Keeps one suspect from ending several processes at once. Returns once no other process runs `code`, it is no longer a
+    /// suspect, or the control group is unavailable.
+    async fn wait_for_claim(&self, code: &CodeId) {
+        while let Some(engine) = self.engine.upgrade().filter(|engine| engine.membership.is_control_group_available()) {
+            let is_sent = self.flush_events().await;
+            let reply =
+                timeout(CONTROL_TIMEOUT, engine.store.call_control(ControlRequest::ListTrackingServers(code.clone())));
+            if let Ok(Ok(ControlReply::TrackingServers { servers, map_version })) = reply.await {
+                // The loss of the process that ran the code may have blamed it.
+                self.wait_for_map_version(map_version).await;
+                let is_free = servers.contains(&engine.membership.server) || (is_sent && servers.is_empty());
+                let is_suspect = matches!(self.find_state(code), Some(CrashState::Suspected | CrashState::Isolated));
+                if !is_suspect || (is_free && self.map_version.load(Ordering::Acquire) >= map_version) {
+                    return;
+                }
+            }
+            sleep(CONTROL_RETRY_DELAY).await;
+            if is_sent {
+                self.outbox.lock().events.push((code.clone(), CodeEvent::Claimed));
+            }
+        }
+    }
+
     /// Lets `code` run again.
     pub async fn clear_blame(&self, code: CodeId) {
+        self.queue_clearance(code);
+        self.flush_events().await;
+    }
+
+    fn queue_clearance(&self, code: CodeId) {
         self.remove_state(&code);
         self.outbox.lock().events.push((code, CodeEvent::Cleared));
-        self.flush_events().await;
+        self.outbox_changed.notify_one();
     }
 
     pub(crate) async fn clear_migration_blame(&self, session: &SessionId) {
@@ -237,14 +300,16 @@ impl CrashMonitor {
         *outbox.guard_counts.entry(code.clone()).or_default() += 1;
         outbox.events.push((code.clone(), event));
         self.outbox_changed.notify_one();
-        TrackingGuard { monitor: self.clone(), code, _isolation_permit: None }
+        let end_event = if event == CodeEvent::Claimed { CodeEvent::Withdrawn } else { CodeEvent::Finished };
+        TrackingGuard { monitor: self.clone(), code, end_event, _isolation_permit: None }
     }
 
-    async fn flush_events(&self) {
+    /// Returns whether the control group has the events.
+    async fn flush_events(&self) -> bool {
         let (waiter, is_sent) = oneshot::channel();
         self.outbox.lock().waiters.push(waiter);
         self.outbox_changed.notify_one();
-        _ = timeout(CONTROL_TIMEOUT, is_sent).await;
+        timeout(CONTROL_TIMEOUT, is_sent).await.is_ok()
     }
 
     /// One batch at a time, so that the events of a piece of code keep their order.
@@ -315,7 +380,7 @@ impl CrashMonitor {
         let (session, unit) = code.map(|code| (code.session, code.unit)).unzip();
         let session = session.flatten().map(tracing::field::display);
         match unit {
-            Some(CodeUnit::Workflow { id }) => {
+            Some(CodeUnit::Workflow { id } | CodeUnit::WorkflowStep { id, .. }) => {
                 tracing::error!(session, workflow_id = id, cause, "a workflow is ending this process");
             }
             Some(CodeUnit::Migration { version, .. }) => {
@@ -356,11 +421,21 @@ impl Drop for TrackingGuard {
             *guard_count -= 1;
         } else if !self.monitor.is_crashing.load(Ordering::Relaxed) {
             outbox.guard_counts.remove(&self.code);
-            outbox.events.push((self.code.clone(), CodeEvent::Finished));
+            outbox.events.push((self.code.clone(), self.end_event));
             self.monitor.outbox_changed.notify_one();
-            self.monitor.remove_state(&self.code);
+            if self.end_event == CodeEvent::Finished {
+                self.monitor.remove_state(&self.code);
+            }
         }
     }
+}
+
+fn list_session_code<'a>(
+    states: &'a BTreeMap<CodeId, CrashState>,
+    session: &SessionId,
+) -> impl Iterator<Item = &'a CodeId> {
+    let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
+    states.range(first_code..).map(|(code, _)| code).take_while(move |code| code.session.as_ref() == Some(session))
 }
 
 async fn call_until_answered(store: &dyn Store, request: ControlRequest) -> ControlReply {

@@ -46,6 +46,8 @@ pub enum ControlRequest {
     ListCrashStates,
     /// Replies `ReplicaState`. Any replica answers, also without a leader, and `StoreClient` returns the newest answer.
     ReadReplica,
+    /// Replies `TrackingServers`, from the leader's applied state. It needs `CODE_CLAIM_VERSION`.
+    ListTrackingServers(CodeId),
 }
 
 /// A serving process's latest checks of the bucket that all had the same result. An age counts from the check's start.
@@ -192,6 +194,11 @@ pub enum ControlReply {
         has_unattributed_crash: bool,
     },
     ReplicaState(ControlReplicaState),
+    /// The processes whose loss would count against a piece of code, as of `map_version`.
+    TrackingServers {
+        servers: Vec<ServerId>,
+        map_version: u64,
+    },
 }
 
 /// What a serving process needs to start, as one replica of the control group has applied it.

@@ -184,6 +184,7 @@ impl Store for MemoryStore {
                 Ok(ControlReply::Done)
             }
             ControlRequest::Change(command) => self.apply_control(&mut control, command).map_err(StoreError::from),
+            ControlRequest::ListTrackingServers(code) => Ok(control.machine.list_tracking_servers(&code)),
             ControlRequest::ListCrashStates => Ok(control.machine.list_crash_states()),
             ControlRequest::ReadReplica => Ok(control.machine.get_replica_state(0)),
             ControlRequest::GetLocation => Ok(control.machine.get_location()),

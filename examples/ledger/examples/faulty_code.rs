@@ -115,6 +115,14 @@ async fn wait_for_file(context: Context, path: std::path::PathBuf) -> Result<()>
     context.run("wait", poll_file).await
 }
 
+/// As `wait_for_file`, for each of `paths` in turn.
+async fn wait_for_files(context: Context, paths: Vec<std::path::PathBuf>) -> Result<()> {
+    for path in paths {
+        wait_for_file(context.clone(), path).await?;
+    }
+    Ok(())
+}
+
 async fn make_marked_call(context: Context, call_marker: std::path::PathBuf) -> Result<()> {
     let call = async |_| {
         std::fs::write(&call_marker, "")?;
@@ -211,6 +219,7 @@ fn main() -> ExitCode {
         .workflow("run_faulty_workflow", run_faulty_workflow)
         .workflow("run_faulty_step", run_faulty_step)
         .workflow("wait_for_file", wait_for_file)
+        .workflow("wait_for_files", wait_for_files)
         .workflow("log_calls", log_calls)
         .workflow("make_marked_call", make_marked_call)
         .workflow("make_slow_call", make_slow_call)

@@ -41,6 +41,10 @@ impl CrashTable {
         ControlReply::CrashStates { states, has_unattributed_crash: self.has_unattributed_crash }
     }
 
+    pub fn list_tracking_servers(&self, code: &CodeId) -> impl Iterator<Item = ServerId> {
+        self.servers.iter().filter(move |(_, record)| record.tracked_code.contains(code)).map(|(&server, _)| server)
+    }
+
     pub fn apply(&mut self, map: &ClusterMap, command: CrashCommand) {
         match command {
             CrashCommand::RecordEvents { server, events } => {
@@ -82,9 +86,12 @@ impl CrashTable {
 
     /// `server` is `None` if the map lacks the sender, whose removal has already been counted.
     fn record_event(&mut self, server: Option<ServerId>, code: CodeId, event: CodeEvent) {
+        if event == CodeEvent::Claimed && self.list_tracking_servers(&code).next().is_some() {
+            return;
+        }
         let tracked_code = server.map(|server| &mut self.servers.entry(server).or_default().tracked_code);
         match event {
-            CodeEvent::Started | CodeEvent::Inherited => {
+            CodeEvent::Started | CodeEvent::Inherited | CodeEvent::Claimed => {
                 let Some(tracked_code) = tracked_code.filter(|tracked| tracked.len() < MAX_CODE_COUNT) else { return };
                 tracked_code.insert(code.clone());
                 if event == CodeEvent::Inherited && self.has_unattributed_crash && self.get_state(&code).is_none() {
@@ -97,6 +104,7 @@ impl CrashTable {
                     self.states.remove(&code);
                 }
             }
+            CodeEvent::Withdrawn => _ = tracked_code.map(|tracked_code| tracked_code.remove(&code)),
             CodeEvent::Cleared => _ = self.states.remove(&code),
         }
     }

@@ -28,6 +28,7 @@ use quirelog_protocol::control::{
     AUTOMATIC_HOT_BUDGET, ClusterMap, ClusterSettings, ControlCommand, ControlReplicaState, ControlReply, NewServer,
     NodeId, RecordedLocation, ReplicaCount, ServerId, ServerInfo, SlotAssignment, SlotMove, StoreInfo,
 };
+use quirelog_protocol::crash::CodeId;
 use quirelog_protocol::disk_usage::DiskUsage;
 use quirelog_protocol::shard::Rejection;
 use quirelog_protocol::version::{BASE_VERSION, VersionRange};
@@ -259,6 +260,11 @@ impl ControlMachine {
 
     pub fn list_crash_states(&self) -> ControlReply {
         self.crash_table.list_states()
+    }
+
+    pub fn list_tracking_servers(&self, code: &CodeId) -> ControlReply {
+        let servers = self.crash_table.list_tracking_servers(code).collect();
+        ControlReply::TrackingServers { servers, map_version: self.map.version }
     }
 
     /// Replies `Map` with the result, except to `Crash`, `RecordIdentity` and `RecordLocation`.

@@ -113,3 +113,22 @@ fn evidence_outlasts_a_restart_of_the_control_group() {
     control.machine = ControlMachine::load(&storage).unwrap().unwrap();
     assert_eq!(control.remove_server().describe_states(), "faulty=Blamed");
 }
+
+#[test]
+fn claim_waits_for_the_process_that_tracks_the_code_and_its_withdrawal_keeps_the_suspicion() {
+    let mut control = Control::create();
+    control.start_server(&["faulty"]).apply(ControlCommand::RemoveServer(ServerId(1)));
+    let list_servers = |control: &Control| match control.machine.list_tracking_servers(&create_code("faulty")) {
+        ControlReply::TrackingServers { servers, .. } => servers,
+        reply => panic!("expected TrackingServers, got {reply:?}"),
+    };
+    for _ in 0..2 {
+        control.start_server(&[]).record_events(&["faulty"], CodeEvent::Claimed);
+        assert_eq!(list_servers(&control), [ServerId(2)]);
+    }
+    let states = control.describe_states();
+    assert_eq!(control.record_events(&["faulty"], CodeEvent::Withdrawn).describe_states(), states);
+    control.server = ServerId(2);
+    assert_eq!(control.record_events(&["faulty"], CodeEvent::Withdrawn).describe_states(), states);
+    assert!(list_servers(&control).is_empty() && !states.is_empty());
+}

@@ -21,7 +21,7 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
     (5, 6, 1137399620465921963),
-    (6, 6, 11704915091415324103),
+    (6, 6, 5291726562713408115),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.
@@ -51,7 +51,7 @@ const RELEASED_VARIANT_COUNTS: [&[(&str, u32)]; 4] = [
         ("BulkCommand", 3),
         ("Precondition", 2),
     ],
-    &[("ArchiveCommand", 19)],
+    &[("ArchiveCommand", 19), ("CodeUnit", 3), ("CodeEvent", 4)],
 ];
 
 /// Covers the name, order and type of every field and variant. A nested enum that is not listed here is an error.

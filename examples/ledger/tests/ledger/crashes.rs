@@ -204,19 +204,24 @@ async fn start_whose_input_ends_the_process_in_its_decoding_is_refused_in_every_
         let mut cluster = start_faulty_cluster().await?;
         let (client, path) = (cluster.client.clone(), cluster.directory().join("release"));
         let session = client.session("acme");
-        session.start_workflow("bystander", "wait_for_file", json!(path)).await?;
-        for id in ["acme", "second", "third"] {
-            let error = client.session(id).start_workflow("faulty", "decode_input", json!(fault)).await.unwrap_err();
-            assert_eq!(error.code(), Some("invalid_request"), "{error}");
-            assert!(error.to_string().contains(expected_cause), "{error}");
-        }
-        std::fs::write(&path, "")?;
-        session.start_workflow("healthy", "decode_input", Value::Null).await?;
-        for id in ["bystander", "healthy"] {
-            assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
-        }
-        let count_crashes = async || Some(count_stopped_servers(&mut cluster)).filter(|count| *count >= expected_count);
-        assert_eq!(wait_until("the crashes are seen", count_crashes).await, expected_count, "{fault}");
+        let run = async {
+            session.start_workflow("bystander", "wait_for_file", json!(path)).await?;
+            for id in ["acme", "second", "third"] {
+                let error =
+                    client.session(id).start_workflow("faulty", "decode_input", json!(fault)).await.unwrap_err();
+                assert_eq!(error.code(), Some("invalid_request"), "{error}");
+                assert!(error.to_string().contains(expected_cause), "{error}");
+            }
+            std::fs::write(&path, "")?;
+            session.start_workflow("healthy", "decode_input", Value::Null).await?;
+            for id in ["bystander", "healthy"] {
+                assert_eq!(session.wait_for_workflow(id, TIMEOUT).await?.status, "completed");
+            }
+            anyhow::Ok(())
+        };
+        let (result, restart_count) = supervise_servers(&mut cluster, run).await?;
+        result?;
+        assert_eq!(restart_count + count_crashes(&mut cluster).await, expected_count, "{fault}");
     }
     Ok(())
 }
@@ -320,6 +325,65 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
     Ok(())
 }
 
+/// Each process is killed as soon as it is in a new step, before it can have reported the previous one.
+#[tokio::test(flavor = "multi_thread")]
+async fn kills_during_different_steps_pause_no_workflow() -> Result<()> {
+    let mut cluster = start_faulty_servers(1).await?;
+    let session = cluster.client.session("acme");
+    let paths = Vec::from_iter((0..4).map(|index| cluster.directory().join(format!("release-{index}"))));
+    session.start_workflow("innocent", "wait_for_files", json!(paths)).await?;
+    for path in &paths {
+        let call_marker = path.with_extension("started");
+        wait_until("the call has started", async || call_marker.exists().then_some(())).await;
+        cluster.kill_node("server-0")?;
+        std::fs::remove_file(&call_marker)?;
+        cluster.start_node("server-0")?;
+        let find_outcome = async || {
+            let status = session.get_workflow("innocent").await.ok()?.status;
+            (status == "paused" || call_marker.exists()).then_some(status)
+        };
+        assert_ne!(wait_until("the call is repeated", find_outcome).await, "paused", "{}", path.display());
+        std::fs::write(path, "")?;
+    }
+    assert_eq!(session.wait_for_workflow("innocent", TIMEOUT).await?.status, "completed");
+    Ok(())
+}
+
+/// Waits until the process at `url` has a map with at most `max_count` serving processes, or has ended.
+async fn wait_for_server_count(url: &str, max_count: usize) {
+    let has_map = async || {
+        let Ok(response) = reqwest::get(format!("{url}/v1/cluster")).await else { return Some(()) };
+        let status = response.json::<Value>().await.ok()?;
+        let servers = status["nodes"].as_array()?.iter().filter(|node| node["role"] == "server");
+        (servers.count() <= max_count).then_some(())
+    };
+    wait_until("the process knows of the crash", has_map).await;
+}
+
+/// After the first crash, the sessions of all processes get the same input, whose decoding takes 2 s.
+#[tokio::test(flavor = "multi_thread")]
+async fn suspected_input_is_decoded_in_one_process_at_a_time() -> Result<()> {
+    let mut cluster = start_faulty_cluster().await?;
+    let client = cluster.client.clone();
+    let start = async |id: String| {
+        client.session(&id).start_workflow("faulty", "decode_input", json!("kill_after_growth")).await.unwrap_err()
+    };
+    let first_start = start("acme".to_owned());
+    let other_starts = async {
+        wait_until("a process has ended", async || (count_stopped_servers(&mut cluster) >= 1).then_some(())).await;
+        for node in cluster.list_nodes(Role::Server) {
+            wait_for_server_count(&node.url, usize::from(SERVER_COUNT) - 1).await;
+        }
+        futures::future::join_all((0..16).map(|index| start(format!("other-{index}")))).await
+    };
+    let (first_error, other_errors) = tokio::join!(first_start, other_starts);
+    for error in other_errors.into_iter().chain([first_error]) {
+        assert_eq!(error.code(), Some("invalid_request"), "{error}");
+    }
+    assert_eq!(count_crashes(&mut cluster).await, 2);
+    Ok(())
+}
+
 /// Sends `request` to the only serving process until it is refused with `expected_code`, each time long after a restart.
 async fn check_late_requests<T: Debug>(
     mut cluster: TestCluster,
@@ -379,4 +443,19 @@ async fn known_issue_workflow_whose_thread_aborts_beside_another_is_paused_after
     let (_, crash_count) =
         supervise_servers(&mut cluster, run_faulty_workflow(&session, "thread", "abort")).await.unwrap();
     assert!(crash_count <= 2, "the pause took {crash_count} crashes");
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the requests ended 4 processes")]
+async fn known_issue_short_workflow_that_kills_its_process_is_paused_although_its_starts_have_new_keys() {
+    let start = async |session: &Session| {
+        // Only a session that is open and migrated runs a workflow in its start.
+        session.transact(&[Statement::new("CREATE TABLE IF NOT EXISTS item (id)")]).await?;
+        let workflow = session.run_workflow("faulty", "run_faulty_step", json!("kill"), TIMEOUT).await?;
+        assert_eq!(workflow.status, "paused");
+        // A refusal ends the check.
+        session.start_workflow("unknown", "unknown_workflow", Value::Null).await
+    };
+    check_late_requests(start_faulty_servers(1).await.unwrap(), start, "invalid_request", 3).await;
 }

@@ -80,6 +80,9 @@ impl Replica {
             }
             ControlRequest::WatchMap { .. } | ControlRequest::ReadReplica => {}
             ControlRequest::ListCrashStates => responder(ResponseBody::Control(Ok(machine.list_crash_states()))),
+            ControlRequest::ListTrackingServers(code) => {
+                responder(ResponseBody::Control(Ok(machine.list_tracking_servers(&code))));
+            }
             ControlRequest::GetLocation => responder(ResponseBody::Control(Ok(machine.get_location()))),
             ControlRequest::Heartbeat(Heartbeat { protocol_version, .. })
                 if protocol_version < machine.get_map().cluster_version =>
