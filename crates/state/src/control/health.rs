@@ -10,6 +10,8 @@ use std::collections::{BTreeMap, VecDeque};
 use quirelog_protocol::control::{BucketAccess, ClusterMap, ServerId};
 use quirelog_protocol::heartbeat::{FULL_LOAD, HealthState, ServerHealth};
 
+use super::round_trips::{RoundTrips, SampleCounts};
+
 const ROUND_DURATION_MS: u64 = 1_000;
 /// A process's round is slow if its longest round trip exceeds this percentage of the peers' median, plus the margin.
 const SLOW_PERCENT: u64 = 150;
@@ -52,6 +54,8 @@ pub struct HealthMonitor {
     servers: BTreeMap<ServerId, ServerRecord>,
     /// The load of all processes in each of the last `CAPACITY_ROUND_COUNT` rounds, newest first.
     total_loads: VecDeque<u64>,
+    /// Of all live processes, in the window.
+    common_samples: SampleCounts,
 }
 
 #[derive(Default)]
@@ -63,6 +67,7 @@ struct ServerRecord {
     last_report_round: u64,
     /// A bit for each round of the window. The lowest is the last.
     slow_rounds: u32,
+    round_trips: RoundTrips,
     excused_round_count: u32,
     /// In the last round.
     is_lossy: bool,
@@ -94,6 +99,7 @@ impl HealthMonitor {
             Some(HealthState::OnProbation) => record.probation_round_count = PROBATION_ROUND_COUNT,
             _ => {}
         }
+        record.round_trips.add_sample(health.round_trip_ms);
         record.health = ServerHealth {
             round_trip_ms: health.round_trip_ms.max(record.health.round_trip_ms),
             is_importing: health.is_importing || record.health.is_importing,
@@ -161,7 +167,8 @@ impl HealthMonitor {
 
     fn should_exclude(&self, server: ServerId, candidates: &[ServerId]) -> bool {
         let record = &self.servers[&server];
-        let is_slow = record.slow_rounds.count_ones() >= SLOW_ROUND_COUNT;
+        let is_slow = record.slow_rounds.count_ones() >= SLOW_ROUND_COUNT
+            && (record.is_lossy || record.round_trips.has_excess_delays(self.common_samples));
         let doubling_count = record.exclusion_count.saturating_sub(1).min(MAX_RECOVERY_DOUBLING_COUNT);
         let is_recovering = record.is_excluded && record.healthy_round_count < RECOVERY_ROUND_COUNT << doubling_count;
         let lacks_bucket = self.lacks_bucket_of_peers(server, candidates);
@@ -229,6 +236,7 @@ impl HealthMonitor {
                 true => median_ms + LOSSY_MARGIN_MS,
                 false => median_ms * SLOW_PERCENT / 100 + SLOW_MARGIN_MS,
             };
+            record.round_trips.finish_round(max_round_trip_ms, WINDOW_ROUND_COUNT as usize);
             let is_slow = round_trip_ms > max_round_trip_ms && u64::from(record.health.load) < SATURATED_LOAD;
             let is_slow = record.excuse_import(is_slow);
             let is_responsive = record.last_report_round == round && !record.is_stalled;
@@ -248,5 +256,7 @@ impl HealthMonitor {
             }
             round < record.last_report_round + MEMORY_ROUND_COUNT
         });
+        let records = candidates.iter().filter_map(|server| self.servers.get(server));
+        self.common_samples = records.map(|record| record.round_trips.count_common_samples()).sum();
     }
 }

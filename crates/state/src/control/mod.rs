@@ -14,6 +14,7 @@ mod load;
 mod membership;
 mod placement;
 mod returning;
+mod round_trips;
 mod sequenced;
 mod shard_reports;
 mod slots;

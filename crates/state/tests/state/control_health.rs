@@ -3,6 +3,8 @@
 use quirelog_protocol::control::{BucketAccess, ControlCommand, ControlReply, ServerId, ServerInfo};
 use quirelog_protocol::heartbeat::{FULL_LOAD, HealthState, Heartbeat, HeartbeatReply, ServerHealth};
 use quirelog_state::{ControlSupervisor, SupervisorConfig};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::control_slots::{Cluster, create_server_info};
 
@@ -68,6 +70,42 @@ fn occasional_slow_round_trips_exclude_a_server_only_if_most_seconds_have_one() 
         }
         assert_eq!(cluster.run_with_health(0, &[]), expected_excluded);
     }
+}
+
+/// Counts the exclusions among 60 servers. Each round trip of the first is slow with the probability `first_share`, and of the others
+/// with `common_share`. As a real process does, a suspected one sends five times as many heartbeats.
+fn count_random_exclusions(duration_ms: u64, first_share: f64, common_share: f64) -> usize {
+    let (mut cluster, mut random) = (Cluster::start(60), ChaCha8Rng::seed_from_u64(1));
+    let (mut states, mut exclusion_count) = ([HealthState::Healthy; 60], 0);
+    for _ in 0..duration_ms / 100 {
+        cluster.now_ms += 100;
+        for (server, state) in (0..).zip(&mut states) {
+            for _ in 0..if *state == HealthState::Healthy { 1 } else { 5 } {
+                let is_slow = random.random_bool(if server == 0 { first_share } else { common_share });
+                let health = if is_slow { SLOW } else { HEALTHY };
+                let heartbeat = Heartbeat { health, ..Heartbeat::new(ServerId(server), create_server_info(server)) };
+                let reply = cluster.supervisor.record_heartbeat(cluster.now_ms, heartbeat);
+                let ControlReply::Heartbeat(reply) = reply else { panic!("expected Heartbeat, got {reply:?}") };
+                exclusion_count += usize::from(reply.state == HealthState::Excluded && *state != reply.state);
+                *state = reply.state;
+            }
+        }
+        cluster.tick_supervisor();
+    }
+    exclusion_count
+}
+
+#[test]
+fn slow_round_trips_that_all_servers_have_equally_often_exclude_none() {
+    let counts = [0.001, 0.003, 0.01, 0.03].map(|share| count_random_exclusions(300_000, share, share));
+    assert_eq!(counts, [0; 4]);
+}
+
+#[test]
+fn server_with_far_more_slow_round_trips_than_its_peers_is_excluded() {
+    let counts =
+        [(0.05, 0.0), (0.05, 0.003), (0.2, 0.01)].map(|(own, common)| count_random_exclusions(10_000, own, common));
+    assert_eq!(counts, [1; 3]);
 }
 
 #[test]
