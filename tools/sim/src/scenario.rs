@@ -1,7 +1,7 @@
 //! The cluster shape and the thresholds of one seed. All are tiny, so that seconds of load reach every code path.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -52,6 +52,12 @@ pub struct Scenario {
 
 pub fn create_store_info(node: u64) -> StoreInfo {
     StoreInfo { name: format!("store-{node}"), address: format!("{node}:1"), zone: String::new(), is_draining: false }
+}
+
+/// Rises by more than any simulated time between two calls, so that each client finds its workers always busy.
+fn read_saturated_busy_time() -> Duration {
+    static CALL_COUNT: AtomicU64 = AtomicU64::new(0);
+    Duration::from_secs(3_600 * CALL_COUNT.fetch_add(1, Ordering::Relaxed))
 }
 
 impl Scenario {
@@ -154,12 +160,15 @@ impl Scenario {
     }
 
     pub fn generate_client_config(&self) -> StoreClientConfig {
-        StoreClientConfig {
+        let config = StoreClientConfig {
             request_timeout: Duration::from_millis(self.world.draw_item(&[500, 2_000, 10_000])),
             silence_timeout: Duration::from_millis(self.world.draw_item(&[600, 3_000])),
             max_batch_bytes: self.world.draw_item(&[1 << 10, 1 << 20]),
             ..StoreClientConfig::new(self.list_store_addresses())
-        }
+        };
+        // The client then leaves a gap between its flushes, as in a process that is short of CPU time.
+        let is_saturated = self.world.is_seed_selected(4);
+        if is_saturated { StoreClientConfig { read_busy_time: read_saturated_busy_time, ..config } } else { config }
     }
 
     pub fn generate_pages_config(&self) -> PagesConfig {

@@ -53,6 +53,11 @@ impl World {
         }
     }
 
+    /// Holds for one in `seed_count` seeds. It draws nothing, so the other seeds run as if nobody had asked.
+    pub fn is_seed_selected(&self, seed_count: u8) -> bool {
+        self.random.lock().get_seed()[0].is_multiple_of(seed_count)
+    }
+
     pub fn get_time_ms(&self) -> u64 {
         self.time_ms.load(Ordering::Relaxed)
     }
