@@ -52,6 +52,6 @@ A second model read the code and ran it on small tmpfs disks.
 - **A group of two lost its draining replica** to the one disk with room, and stayed at two. Missing replicas now come first. Without reports each rule gives the old result, so earlier logs replay as they did.
 - **A node that returned with 200 MiB free refused every snapshot and logged nothing.** Only a counter rose. It now logs the sizes once a minute.
 
-Not changed: the estimate follows the current hot bytes, so near a disk's limit a swing of over 10% can move a replica back and forth. A drain accepts two replicas in one zone if only that zone has room.
+Not changed: the estimate follows the current hot bytes, so near a disk's limit a swing of over 10% can move a replica back and forth. A drain accepted two replicas in one zone if only that zone had room, which was [fixed later](bug-drain-puts-two-replicas-in-one-zone.md).
 
 **Tests.** `control_disk_usage.rs` in `crates/state/tests/state`, and `scenarios/disk_space.rs` in `crates/store/tests/store`.

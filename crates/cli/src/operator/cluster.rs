@@ -135,7 +135,10 @@ pub async fn run_command(command: ClusterCommand, Connection { client, output }:
         ClusterCommand::SkipBucketCheck => {
             let reply: Value = client.call(Request::new(Method::POST, "/v1/cluster/skip_bucket_check")).await?;
             let shards = &reply["unavailable_shards"];
-            ensure!(*shards == json!([]), "shards {shards} still do not answer; see `quirelog cluster status`");
+            ensure!(
+                *shards == json!([]),
+                "shards {shards} still do not answer, or wait for a store node or the bucket; see `quirelog cluster status`"
+            );
             (reply, "all shards answer".to_owned())
         }
         ClusterCommand::HotBudget { size } => {
@@ -250,7 +253,9 @@ async fn wait_until_drained(client: &Client, name: &str, timeout: Duration) -> a
         let obstacle = match node["replica_count"].as_u64().filter(|_| node["is_draining"] == true) {
             None | Some(0) => String::new(),
             Some(unplaced_count) => {
-                format!("; no other node has room for {unplaced_count} of its shards: add a node or grow a disk")
+                format!(
+                    "; no other node has room for {unplaced_count} of its shards: add a node or grow a disk in its zone"
+                )
             }
         };
         ensure!(

@@ -158,6 +158,40 @@ async fn operator_ends_the_wait_for_the_bucket_after_a_power_loss() {
     }
 }
 
+/// The absent node may be the survivor of a forced recovery, which the operator's word on the disks does not exclude.
+#[tokio::test]
+async fn skip_of_the_bucket_check_lists_the_shards_that_still_wait_for_an_absent_node() {
+    let mut cluster = start_cluster(3, |_| {}).await;
+    let ledgers = Load::start(&cluster.client).await.stop().await;
+    set_outage(&cluster, true).await;
+    cut_all_power(&mut cluster);
+    for name in ["store-0", "store-1", "store-2"] {
+        cluster.start_node(name).unwrap();
+    }
+    for name in ["store-0", "store-1"] {
+        let is_verified = |replicas: &Vec<Value>| {
+            replicas.len() == 5 && replicas.iter().all(|replica| replica["is_caught_up"] == true)
+        };
+        wait_until("the replicas are verified", async || list_replicas(&cluster, name).await.filter(is_verified)).await;
+    }
+    cluster.kill_node("store-2").unwrap();
+    cluster.start_node("server-0").unwrap();
+    wait_until_unready(&cluster, "server-0", "await the bucket").await;
+    let client = create_single_attempt_client(&cluster, "server-0", Duration::from_secs(60));
+    let reply: Value = client.call(Request::new(Method::POST, "/v1/cluster/skip_bucket_check")).await.unwrap();
+    assert_eq!(reply["unavailable_shards"], json!([0, 1, 2, 3]));
+
+    cluster.start_node("store-2").unwrap();
+    wait_until("all shards serve", async || {
+        let reply: Value = client.call(Request::new(Method::POST, "/v1/cluster/skip_bucket_check")).await.ok()?;
+        (reply["unavailable_shards"] == json!([])).then_some(())
+    })
+    .await;
+    for ledger in &ledgers {
+        ledger.with_client(&client).check_rows().await.unwrap();
+    }
+}
+
 #[tokio::test]
 async fn restarted_processes_serve_a_healthy_shard_without_the_control_group() {
     let mut cluster = start_cluster(4, |options| options.servers = 2).await;

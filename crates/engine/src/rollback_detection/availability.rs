@@ -35,7 +35,8 @@ impl RollbackDetector {
     }
 
     /// Reports an empty bucket to each shard that awaits its check, on the operator's word that no store disk was restored. The
-    /// shards still check the receipts of the serving processes. Returns the shards that do not answer afterwards.
+    /// shards still check the receipts of the serving processes. Returns the shards that do not serve afterwards: those that do not
+    /// answer, and those whose absent node may be the survivor of a forced recovery.
     pub async fn skip_bucket_checks(&self) -> Vec<ShardId> {
         let skip_checks = async |shard| {
             while timeout(SKIP_RETRY_DELAY, self.poll_shard(shard)).await != Ok(true) {
@@ -46,10 +47,11 @@ impl RollbackDetector {
                 }
                 sleep(SKIP_RETRY_DELAY).await;
             }
+            self.wait_for_current_history(shard).await.is_ok()
         };
         let skips = self
             .list_shards()
-            .map(async |shard| timeout(SKIP_TIMEOUT, skip_checks(shard)).await.is_err().then_some(shard));
+            .map(async |shard| (timeout(SKIP_TIMEOUT, skip_checks(shard)).await != Ok(true)).then_some(shard));
         join_all(skips).await.into_iter().flatten().collect()
     }
 }

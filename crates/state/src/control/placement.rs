@@ -15,11 +15,15 @@ const LOG_BYTES: u64 = 1 << 30;
 const MAX_SHARD_OVERHEAD_BYTES: u64 = 200 << 20;
 /// A move fills a disk only this far, so that the next report does not move the replica back.
 const MAX_FILL_PERCENT: u64 = 90;
+/// The cluster version from which a drain waits for room in the replica's own zone.
+const ZONE_KEEPING_DRAIN_VERSION: u32 = 6;
 
 struct Placement<'a> {
     replica_count: usize,
     stores: &'a BTreeMap<NodeId, StoreInfo>,
     usage: &'a DiskUsage,
+    /// The draining nodes that still serve their replicas, which can therefore wait for room in a suitable zone.
+    live_draining_nodes: BTreeSet<NodeId>,
     /// Of each healthy node.
     loads: BTreeMap<NodeId, NodeLoad>,
 }
@@ -63,13 +67,17 @@ pub fn check_replica_count<'a>(
 
 pub fn place_replicas(map: &mut ClusterMap, lost_stores: &BTreeSet<NodeId>, usage: &DiskUsage) {
     let healthy_nodes = list_healthy_nodes(map, lost_stores);
+    let draining_stores = map.stores.iter().filter(|(node, info)| {
+        info.is_draining && !lost_stores.contains(node) && map.cluster_version >= ZONE_KEEPING_DRAIN_VERSION
+    });
+    let live_draining_nodes = draining_stores.map(|(&node, _)| node).collect();
     let ClusterMap { stores, shard_replicas, control_replicas, replica_count, .. } = map;
     let create_load = |node: &NodeId| {
         let capacity_bytes = usage.capacity_bytes.get(node).map_or(u64::MAX, |bytes| bytes.saturating_sub(LOG_BYTES));
         (*node, NodeLoad { replica_count: 0, needed_bytes: 0, capacity_bytes })
     };
     let loads = healthy_nodes.iter().map(create_load).collect();
-    let mut placement = Placement { replica_count: replica_count.get(), stores, usage, loads };
+    let mut placement = Placement { replica_count: replica_count.get(), stores, usage, live_draining_nodes, loads };
     let sizes_bytes = (0..shard_replicas.len() as u16).map(|index| estimate_disk_bytes(usage, ShardId(index)));
     placement.place_groups(shard_replicas, &Vec::from_iter(sizes_bytes));
     balance_leaders(shard_replicas, &healthy_nodes);
@@ -174,6 +182,14 @@ impl Placement<'_> {
         candidates.map(|(&node, load)| ((self.count_zone_peers(node, peers), false, load.replica_count), node)).min()
     }
 
+    /// Whether `source` drains, and the move to `target` would put more of the group into one zone only for lack of room.
+    fn should_await_room(&self, source: NodeId, target: NodeId, peers: &[NodeId]) -> bool {
+        let is_better = |node: NodeId| self.count_zone_peers(node, peers) < self.count_zone_peers(target, peers);
+        self.live_draining_nodes.contains(&source)
+            && is_better(source)
+            && self.loads.keys().any(|&node| !peers.contains(&node) && is_better(node))
+    }
+
     /// Adds missing replicas, then replaces those on unhealthy nodes. A replica with no replacement stays.
     fn fill_group(&mut self, replicas: &mut Vec<NodeId>, size_bytes: u64) {
         let (mut filled, mut unhealthy): (Vec<_>, Vec<_>) =
@@ -181,11 +197,13 @@ impl Placement<'_> {
         while filled.len() < self.replica_count
             && let Some((_, node)) = self.find_cheapest_node(&filled, size_bytes)
         {
+            if filled.len() + unhealthy.len() >= self.replica_count.min(self.loads.len()) && !unhealthy.is_empty() {
+                let index = unhealthy.iter().rposition(|&source| !self.should_await_room(source, node, &filled));
+                let Some(index) = index else { break };
+                unhealthy.remove(index);
+            }
             filled.push(node);
             self.add_replica(node, size_bytes);
-            if filled.len() + unhealthy.len() > self.replica_count.min(self.loads.len()) {
-                unhealthy.pop();
-            }
         }
         filled.append(&mut unhealthy);
         *replicas = filled;

@@ -99,6 +99,24 @@ fn draining_node_keeps_its_replica_while_the_only_disk_with_room_adds_a_missing_
 }
 
 #[test]
+fn draining_node_keeps_a_replica_for_which_only_a_zone_with_another_one_has_room() {
+    let mut machine = create_machine(6, 3);
+    // Node 4 shares the zone of node 1, and has room for one more replica.
+    record_usage(&mut machine, &[600, 900, 900, 300, 900, 900], [10; SHARD_COUNT]);
+    machine.apply(ControlCommand::DrainStore(NodeId(1))).unwrap();
+    assert_eq!(list_counts(&machine), [11, 12, 12, 13, 12, 12]);
+
+    let mut failed_machine = machine.clone();
+    set_lost(&mut failed_machine, &[1], true);
+    assert_eq!(count_replicas(&failed_machine, 1), 0);
+    let mut zoneless_machine = machine.clone();
+    zoneless_machine.apply(ControlCommand::DrainStore(NodeId(4))).unwrap();
+    assert_eq!(list_counts(&zoneless_machine), [0, 18, 18, 0, 18, 18]);
+    record_usage(&mut machine, &[600, 900, 900, 600], []);
+    assert_eq!(list_counts(&machine), [0, 12, 12, 24, 12, 12]);
+}
+
+#[test]
 fn leader_proposes_only_reports_that_differ_from_the_stored_ones() {
     let (mut machine, mut supervisor) = (create_machine(3, 3), ControlSupervisor::new(SupervisorConfig::default()));
     let proposal_counts =
