@@ -6,9 +6,6 @@
 
 **Cause.** The core knew only whether any branch was inside a deferral. The other branches kept taking steps and began new deferrals, so at no time was none open.
 
-**Fix, in Rust.** While a cancellation waits, `map_concurrent` and `try_map_concurrent` [run fewer items](cancellation-and-branches.md#a-lower-limit), so the open scopes end and the cancellation interrupts the next items at their first step.
-Two earlier fixes changed the results of correct programs, and were removed ([the options](cancellation-and-branches.md)).
+**Open.** Three fixes hung correct programs or changed their results, and were removed ([the options](cancellation-and-branches.md)). The manual says to divide a long batch into groups.
 
-**Still open** in Python and TypeScript, whose SDKs own no combinator with a limit, and in Rust for long-lived branches and for scopes that may be polling. The manual says to divide such a batch into groups.
-
-**Test.** `cancellation::cancellation_ends_a_batch_whose_deferrals_overlap` and `cancellation_ends_a_batch_after_any_crash`. `known_issue_cancellation_ends_branches_whose_deferrals_overlap` is the expected failure.
+**Test.** `cancellation::known_issue_cancellation_ends_a_batch_whose_deferrals_overlap`, an expected failure.

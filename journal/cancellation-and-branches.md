@@ -19,8 +19,8 @@ Withholding (b4b1d480, 0e3314f7) and the delay (685628a9) were built, and remove
 | The SDK marks the steps of a scope, and the core withholds the others | It stopped every batch, but [six of six programs](bug-cancellation-withholds-steps.md) whose scope depended on another branch hung or answered wrongly |
 | Withhold only the transactions that begin as a scope ends | Not built. Another scope's transaction must overtake them, and that scope may await them afterwards, so they would commit out of order |
 | Delay all transactions, in order, until the running attempts have ended, for at most 5 s | It stopped only some batches, and defeated deadlines (below) |
-| **Wait until no scope is open, as 0.4.0 does** | Chosen. It keeps the invariant, and branches whose scopes keep overlapping run to their end |
-| **Also lower the limit of `map_concurrent`** | Chosen, in Rust ([below](#a-lower-limit)). It stops the usual batch |
+| Lower the limit of Rust's `map_concurrent` | It stopped the usual batch, but [hung a correct one](#a-lower-limit) |
+| **Wait until no scope is open, as 0.4.0 does** | Chosen. It keeps the invariant, and a batch whose scopes keep overlapping runs to its end |
 
 No option can stop every batch and keep the invariant: the core cannot know whether a scope will await a step of another branch, and the result of that step can begin another scope.
 
@@ -33,22 +33,11 @@ and a `call` with a deadline of 4 s was not run after the debit. Both paid witho
 
 ## A lower limit
 
-The failed options delayed steps that the program had a right to. `map_concurrent` promises only *at most* `limit` items at a time, so the start of an item beyond the first `limit` is the one delay that a program must already allow.
+Built in 55a32f5b and e7cd515c, and removed before a release. `map_concurrent` promises only *at most* `limit` items at a time. So while a cancellation waited, the Rust SDK suspended the first steps of an item beyond the first `limit`
+for as long as another item was inside a scope. That needed no journal entry, and stopped batches of 20 items with five kinds of first step. An item whose scopes had had a second timer or 65 results counted as polling, and suspended no other.
 
-While a cancellation waits, the Rust SDK suspends the first steps of such an item for as long as another item of the same combinator is inside a scope (`branch_tree/batch_items.rs`). Items that have had a result or begun an attempt are never delayed.
-When the last scope ends, the steps resume and the cancellation interrupts them, as it would in a sequential loop. If a scope elsewhere still defers it, the batch continues in groups.
+A model tester then cancelled a batch whose first item awaited, inside a scope, a signal that its last item sends. It waited for ever, where 0.4.0 completes it.
+Exempting a scope that awaits a signal or a reply gives no invariant: a `run` step can retry until a bank has the whole batch, and one long timer can expire where a later item would have won the race.
+Any step of a scope can depend on a later item, so no suspension is safe.
 
-Not starting the item at all would need a journal entry, since a replay must start it at the same point, and 0.4.0 could not replay that entry. A suspension needs none: the item's code runs to its first step in both cases.
-
-An item's scope could still poll for a later item, and would then wait for ever. A Rust branch can await another only by repeating steps, so an item whose scopes have had a second timer or 65 results suspends no other.
-Such a poll is delayed, and a batch of such scopes is not interrupted.
-
-| Not interrupted | Why |
-| --- | --- |
-| Items that are wholly inside a scope | No step may be interrupted, as in a sequential loop |
-| A fixed set of branches that each loop, or two batches side by side | No limit relates them |
-| A semaphore or a pool in Python or TypeScript | A free permit is a promise to run, and a scope can await any task. A worker's steps also have no branch |
-
-**Tests.** `pending_cancellation_does_not_starve_a_scope_that_awaits_later_items` and `batch_that_a_cancellation_cannot_interrupt_runs_to_its_end`, in `cancellation.rs`.
-
-**Cost.** A scope that waits for a signal which only a later item causes now waits until it is cancelled by force. Each poll of an item updates a map, and each activation during a pending cancellation visits the items in progress.
+**Tests**, in `cancellation.rs`: `pending_cancellation_does_not_block_a_scope_that_awaits_a_later_items_signal`, `pending_cancellation_does_not_starve_a_scope_that_awaits_later_items` and `batch_that_a_cancellation_cannot_interrupt_runs_to_its_end`.

@@ -64,10 +64,9 @@ impl<F: Future + Unpin> BranchSet<F> {
                 let node = tree.lock().create_combinator(self.name);
                 Combinator { tree, node }
             });
-            let batch_limit = (futures.len() > *limit).then_some(*limit);
             let branches = futures.drain(..).enumerate().map(|(index, future)| {
                 let parent = self.combinator.as_ref().map(|combinator| (combinator.tree.clone(), combinator.node));
-                Branch { index, batch_limit, future, parent, id: None }
+                Branch { index, future, parent, id: None }
             });
             let is_version_1 = self.combinator.as_ref().is_some_and(|combinator| combinator.tree.lock().is_version_1);
             self.state = match version_1_order.filter(|_| is_version_1) {
@@ -94,8 +93,6 @@ impl<F: Future + Unpin> BranchSet<F> {
 /// Makes its branch the current one while `future` is polled.
 pub struct Branch<F> {
     index: usize,
-    /// The limit of its combinator, if that has more futures.
-    batch_limit: Option<usize>,
     future: F,
     /// `None` outside a workflow's code.
     parent: Option<(SharedTree, NodeId)>,
@@ -107,20 +104,18 @@ impl<F: Future + Unpin> Future for Branch<F> {
     type Output = (usize, F::Output);
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let Self { index, batch_limit, future, parent, id } = self.get_mut();
+        let Self { index, future, parent, id } = self.get_mut();
         let mut poll_future = |context: &mut Context<'_>| future.poll_unpin(context).map(|output| (*index, output));
         let Some((tree, combinator)) = parent else { return poll_future(context) };
-        let (parent_branch, initial_counts) = {
+        let parent_branch = {
             let mut tree = tree.lock();
             let id = *id.get_or_insert_with(|| tree.open_branch(*combinator, *index));
-            (tree.enter_branch(id), tree.result_counts)
+            tree.enter_branch(id)
         };
         let poll = poll_and_check_branch(tree, context, poll_future);
         let mut tree = tree.lock();
         if poll.is_ready() {
             tree.finish_branch(*combinator);
-        } else if let Some(limit) = batch_limit {
-            tree.record_item_poll(*combinator, index >= limit, initial_counts);
         }
         tree.enter_branch(parent_branch);
         poll

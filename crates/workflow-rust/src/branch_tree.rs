@@ -7,10 +7,8 @@
 //! A branch that begins by resuming such a node continues the closed branch. So the steps of a held future have the same ids
 //! however many races it has lost, and whatever its index in the later ones.
 
-mod batch_items;
-
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::Waker;
 
@@ -18,8 +16,6 @@ use parking_lot::Mutex;
 use quirelog_faults::{Defect, has_defect};
 use quirelog_workflow_protocol::{BranchPath, EntryKind, StepId};
 use rustc_hash::FxHashMap;
-
-use self::batch_items::{BatchItem, ResultCounts};
 
 /// Starts the reason of every pause for concurrency that the engine does not own.
 pub const VIOLATION_PREFIX: &str = "unsupported concurrency: ";
@@ -73,8 +69,6 @@ struct Node {
     /// The branch that awaits it.
     owner: Option<BranchId>,
     is_suspended: bool,
-    /// Whether its last poll was inside `defer_cancellation`.
-    is_deferred: bool,
     /// The address of the waker of its last poll.
     waker_address: usize,
     /// Whether it has been in `BranchTree::adapted_nodes`.
@@ -95,10 +89,6 @@ pub struct BranchTree {
     branches: FxHashMap<BranchId, Branch>,
     nodes: FxHashMap<NodeId, Node>,
     current_branch: BranchId,
-    /// The number of `defer_cancellation` scopes around the code that is being polled.
-    pub deferral_depth: u32,
-    pub result_counts: ResultCounts,
-    batch_items: BTreeMap<BranchId, BatchItem>,
     /// The new nodes inside an adapter with its own waker, each with the waker of its branch. The caller empties it.
     pub adapted_nodes: Vec<(NodeId, Waker)>,
     /// The steps that have been suspended or resumed since the last `take_changed_steps`.
@@ -116,9 +106,6 @@ impl BranchTree {
             branches: FxHashMap::from_iter([(ROOT_BRANCH, Branch { has_fixed_path: true, ..Branch::default() })]),
             nodes: FxHashMap::default(),
             current_branch: ROOT_BRANCH,
-            deferral_depth: 0,
-            result_counts: ResultCounts::default(),
-            batch_items: BTreeMap::new(),
             adapted_nodes: Vec::new(),
             changed_steps: Vec::new(),
             has_exit: false,
@@ -143,7 +130,6 @@ impl BranchTree {
             Node {
                 owner: None,
                 is_suspended: false,
-                is_deferred: false,
                 waker_address: 0,
                 is_adapted: false,
                 closed_branch: None,
@@ -173,7 +159,7 @@ impl BranchTree {
         let current_branch = self.current_branch;
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let closed_branch = node.closed_branch.take();
-        (node.is_deferred, node.waker_address) = (self.deferral_depth > 0, waker.data().addr());
+        node.waker_address = waker.data().addr();
         match node.owner.replace(current_branch) {
             Some(owner) if owner == current_branch => return,
             Some(owner) => {
@@ -205,9 +191,6 @@ impl BranchTree {
     /// Call it when the node `id` has returned its result, or is dropped without one.
     pub fn remove_node(&mut self, id: NodeId, has_result: bool) {
         let Some(node) = self.nodes.get(&id) else { return };
-        if has_result && let NodeContent::Step(step) = &node.content {
-            self.result_counts.count_result(step.kind, self.deferral_depth > 0);
-        }
         if let Some(owner) = node.owner {
             if !has_result && !node.is_suspended {
                 self.report_violation(format!(
@@ -294,7 +277,6 @@ impl BranchTree {
 
     /// Returns the node that the branch was awaiting.
     fn remove_branch(&mut self, id: BranchId) -> Option<NodeId> {
-        self.batch_items.remove(&id);
         let mut branch = self.branches.remove(&id)?;
         let node_id = branch.awaited_node.take()?;
         let node = self.nodes.get_mut(&node_id)?;

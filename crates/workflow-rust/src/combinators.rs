@@ -51,8 +51,7 @@ where
 }
 
 /// Runs the future that `map` returns for each of `items`, at most `limit` at a time, and returns their outputs in the
-/// order of `items`. `map` is called for all items at once. While a cancellation waits for a future inside
-/// [`Context::defer_cancellation`](crate::Context::defer_cancellation), the next ones wait before their first step.
+/// order of `items`. `map` is called for all items at once.
 ///
 /// # Panics
 ///

@@ -1,7 +1,5 @@
 //! The steps that a workflow function can take.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -256,9 +254,8 @@ impl Context {
     /// Runs `steps` to their end. A cancellation that arrives meanwhile is delivered afterwards, if the workflow takes
     /// another step.
     pub async fn defer_cancellation<F: Future>(&self, steps: F) -> F::Output {
-        let deferral = CancellationDeferral::new(&self.shared.run);
-        let mut steps = pin!(steps);
-        poll_fn(|context| deferral.poll_steps(steps.as_mut(), context)).await
+        let _deferral = CancellationDeferral::new(&self.shared.run);
+        steps.await
     }
 
     /// Restarts this workflow with `input` and an empty journal. Its id and buffered signals are kept.

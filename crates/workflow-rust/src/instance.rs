@@ -28,8 +28,6 @@ pub struct RustInstance {
     steps: Arc<Mutex<Steps>>,
     /// The rest of the attempts that were taken from the wake flag.
     woken_attempts: BTreeSet<NodeId>,
-    /// `None` unless a cancellation waits. See `BranchTree::find_postponed_steps`.
-    postponed_steps: Option<BTreeSet<NodeId>>,
 }
 
 #[derive(Default)]
@@ -59,21 +57,12 @@ struct StepState {
     /// As the core knows it.
     is_suspended: bool,
     is_attempt_woken: bool,
-    has_started_attempt: bool,
     new_attempt: Option<Attempt>,
 }
 
 impl StepState {
     fn new(id: &StepId, outcome: Option<Outcome>) -> Self {
-        Self {
-            id: id.clone(),
-            waker: None,
-            outcome,
-            is_suspended: false,
-            is_attempt_woken: false,
-            has_started_attempt: false,
-            new_attempt: None,
-        }
+        Self { id: id.clone(), waker: None, outcome, is_suspended: false, is_attempt_woken: false, new_attempt: None }
     }
 }
 
@@ -85,7 +74,6 @@ impl RustInstance {
             function: program.create_function(input, BranchTree::create_shared(false), steps.clone(), wake_flag),
             steps,
             woken_attempts: BTreeSet::new(),
-            postponed_steps: None,
         }
     }
 
@@ -141,27 +129,12 @@ impl RustInstance {
         };
     }
 
-    fn declare_suspensions(&mut self) {
-        let (mut steps, mut tree) = (self.steps.lock(), self.function.tree.lock());
-        let mut changed_steps = tree.take_changed_steps();
-        if let Some(postponed_steps) = &mut self.postponed_steps {
-            let has_attempt = |node| steps.states.get(&node).is_some_and(|state| state.has_started_attempt);
-            let new_steps =
-                if steps.deferral_count > 0 { tree.find_postponed_steps(has_attempt) } else { BTreeSet::new() };
-            let earlier_steps = std::mem::replace(postponed_steps, new_steps);
-            changed_steps
-                .extend(earlier_steps.difference(postponed_steps).map(|&node| (node, tree.is_suspended(node))));
-            changed_steps.extend(postponed_steps.iter().map(|&node| (node, true)));
-        }
-        for (node, is_suspended) in changed_steps {
-            steps.declare_suspension(node, is_suspended);
-        }
-    }
-
     fn run_code(&mut self) -> Vec<Command> {
         self.poll_until_idle();
-        self.declare_suspensions();
         let mut steps = self.steps.lock();
+        for (node, is_suspended) in self.function.tree.lock().take_changed_steps() {
+            steps.declare_suspension(node, is_suspended);
+        }
         let (exit, mut commands) = (steps.exit.take(), std::mem::take(&mut steps.commands));
         drop(steps);
         commands.extend(exit.map(|exit| match exit {
@@ -206,12 +179,6 @@ impl Instance for RustInstance {
         })
     }
 
-    fn expect_cancellation(&mut self) -> Vec<Command> {
-        self.postponed_steps.get_or_insert_default();
-        self.declare_suspensions();
-        std::mem::take(&mut self.steps.lock().commands)
-    }
-
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect> {
         let mut steps = self.steps.lock();
         steps.transaction_node = steps.nodes_by_step.get(step).copied();
@@ -245,9 +212,7 @@ impl Steps {
             Job::StartAttempt { step, number, idempotency_key } => {
                 let Some(&node) = self.nodes_by_step.get(&step) else { return };
                 let attempt = Attempt::new(idempotency_key, number);
-                self.states
-                    .entry(node)
-                    .and_modify(|state| (state.new_attempt, state.has_started_attempt) = (Some(attempt), true));
+                self.states.entry(node).and_modify(|state| state.new_attempt = Some(attempt));
                 self.wake_flag.wake_attempt(node);
             }
         }

@@ -244,10 +244,6 @@ impl Instance for CheckedInstance {
         self.instance.receive_commands()
     }
 
-    fn expect_cancellation(&mut self) -> Vec<Command> {
-        self.instance.expect_cancellation()
-    }
-
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect> {
         if !self.transaction_checks.take_due_check(self.history.len()) {
             return self.instance.run_transaction(step, connection);

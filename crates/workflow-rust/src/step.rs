@@ -4,7 +4,7 @@
 
 use std::future::poll_fn;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::pin::{Pin, pin};
+use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Poll, Waker, ready};
 
@@ -229,14 +229,6 @@ impl<'a> CancellationDeferral<'a> {
     pub fn new(run: &'a RunState) -> Self {
         run.steps.lock().add_cancellation_deferrals(1);
         Self(run)
-    }
-
-    /// Polls `steps`, and marks what they await as deferred.
-    pub fn poll_steps<F: Future>(&self, steps: Pin<&mut F>, context: &mut std::task::Context<'_>) -> Poll<F::Output> {
-        self.0.tree.lock().deferral_depth += 1;
-        let poll = steps.poll(context);
-        self.0.tree.lock().deferral_depth -= 1;
-        poll
     }
 }
 

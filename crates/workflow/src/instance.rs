@@ -44,11 +44,6 @@ pub trait Instance: Send {
     /// not wait for another process. The step stays in progress until its outcome is delivered.
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect>;
 
-    /// A cancellation waits for the code's deferrals. The code must not see that, but the SDK may suspend steps.
-    fn expect_cancellation(&mut self) -> Vec<Command> {
-        Vec::new()
-    }
-
     /// The core replays such an instance in pages, and serves its transactions interactively.
     fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
         None

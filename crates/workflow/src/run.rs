@@ -75,9 +75,6 @@ pub trait Run: Send {
     /// Runs the SQL of operation `id`, which stays pending. Returns `None` if the code turns out not to await it.
     fn run_transaction(&mut self, id: OperationId, connection: &Connection) -> Option<Result<Outcome, Defect>>;
 
-    /// See `Instance::expect_cancellation`.
-    fn expect_cancellation(&mut self) {}
-
     fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
         None
     }

@@ -247,11 +247,6 @@ impl Run for SdkRun {
         Some(self.instance.run_transaction(&self.operations.get(id)?.step, connection))
     }
 
-    fn expect_cancellation(&mut self) {
-        let commands = self.instance.expect_cancellation();
-        self.apply_commands(commands);
-    }
-
     fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
         self.instance.as_worker_instance()
     }

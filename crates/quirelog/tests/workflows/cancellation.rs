@@ -12,8 +12,6 @@ use tokio::sync::Notify;
 
 use crate::fixtures::*;
 
-const HOUR: Duration = Duration::from_secs(3_600);
-
 async fn reserve_and_compensate(context: Context, (): ()) -> quirelog::Result<()> {
     post_event(&context, "reserve").await?;
     let (timer, signal) = join(context.sleep("wait", 30 * DAY), context.wait_for_signal::<()>("go")).await;
@@ -80,81 +78,47 @@ async fn deferred_cancellation_arrives_after_its_scope() {
     .await;
 }
 
-/// Pays 20 items, `limit` at a time. Each takes a step of `first_kind`, and then pays in a scope that overlaps the others'.
-async fn pay_batch(context: Context, (first_kind, limit): (u32, u32)) -> quirelog::Result<()> {
-    let context = &context;
-    let pay_item = |index: u32| async move {
-        match first_kind {
-            0 => _ = post_event(context, "prepare").await?,
-            1 => context.run("prepare", async |_| Ok(())).await?,
-            2 => _ = context.with_session_creation().call::<i64>("payee", "credit", &()).await?,
-            3 => _ = context.wait_for_signal_with_timeout::<()>("veto", HOUR).await?,
-            _ => _ = (context.now().await, post_event(context, "prepare").await?),
-        }
-        let payment = async {
-            post_event(context, "debit").await?;
-            context.sleep("settle", DAY * if index < limit { index + 1 } else { limit }).await?;
-            post_event(context, "settle").await
-        };
-        context.defer_cancellation(payment).await
-    };
-    try_map_concurrent(0..20, limit as usize, pay_item).await.map(drop)
-}
-
-fn create_batch_app() -> App {
-    App::new().workflow("main", pay_batch).workflow("credit", async |_: Context, (): ()| Ok(1))
-}
-
-/// Cancels `pay_batch` after `day_count` days. The items in progress must settle, and no other may pay.
-async fn check_cancelled_batch(engine: &mut TestEngine, first_kind: u32, limit: u32, day_count: u32) -> Result<()> {
-    engine.start_workflow(SESSION, ID, "main", &(first_kind, limit)).await?;
-    engine.advance_clock(day_count * DAY + 12 * HOUR).await?;
-    let count_events = |events: &[String], name: &str| events.iter().filter(|event| *event == name).count();
-    let debit_count = count_events(&read_events(engine, SESSION).await?, "debit");
-    engine.cancel_workflow(SESSION, ID).await?;
-    engine.advance_clock(30 * DAY).await?;
-    let (events, case) = (read_events(engine, SESSION).await?, (first_kind, limit, day_count));
-    assert_eq!(get_status(engine).await?, Status::Cancelled, "{case:?}");
-    assert_eq!([count_events(&events, "debit"), count_events(&events, "settle")], [debit_count; 2], "{case:?}");
-    Ok(())
-}
-
-#[tokio::test]
-async fn cancellation_ends_a_batch_whose_deferrals_overlap() -> Result<()> {
-    for first_kind in 0..5 {
-        for (limit, day_count) in [(2, 0), (3, 4), (5, 2)] {
-            for checks_replays in [false, true] {
-                let mut engine = TestEngine::start(create_batch_app()).await?;
-                engine.set_replay_checks(checks_replays);
-                check_cancelled_batch(&mut engine, first_kind, limit, day_count).await?;
-            }
-        }
-    }
-    Ok(())
-}
-
-#[tokio::test]
-async fn cancellation_ends_a_batch_after_any_crash() {
-    check_with_crashes(create_batch_app, async |engine| check_cancelled_batch(engine, 0, 2, 0).await).await;
-}
-
 /// A known issue: see journal/bug-overlapping-deferrals-lose-cancellation.md.
 #[tokio::test]
-#[should_panic(expected = "the cancelled branches completed")]
-async fn known_issue_cancellation_ends_branches_whose_deferrals_overlap() {
-    async fn pay_items(context: &Context, first_delay: Duration) -> quirelog::Result<()> {
-        for delay in [first_delay, 2 * DAY, 2 * DAY] {
+#[should_panic(expected = "the cancelled batch completed")]
+async fn known_issue_cancellation_ends_a_batch_whose_deferrals_overlap() {
+    async fn pay_batch(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let pay_item = |index: u32| async move {
             post_event(context, "prepare").await?;
-            context.defer_cancellation(context.sleep("settle", delay)).await?;
-        }
-        Ok(())
+            context.defer_cancellation(context.sleep("settle", if index == 0 { DAY } else { 2 * DAY })).await
+        };
+        try_map_concurrent(0..6, 2, pay_item).await.map(drop)
     }
-    let run_main =
-        async |context: Context, (): ()| try_join(pay_items(&context, DAY), pay_items(&context, 2 * DAY)).await;
-    let mut engine = run_with_pending_cancellation(App::new().workflow("main", run_main)).await.unwrap();
+    let mut engine = TestEngine::start(App::new().workflow("main", pay_batch)).await.unwrap();
+    start_main(&mut engine).await.unwrap();
+    engine.run_until_idle().await.unwrap();
+    engine.cancel_workflow(SESSION, ID).await.unwrap();
+    engine.advance_clock(30 * DAY).await.unwrap();
     let status = get_status(&mut engine).await.unwrap();
-    assert_ne!(status, Status::Completed, "the cancelled branches completed");
+    assert_ne!(status, Status::Completed, "the cancelled batch completed");
     assert_eq!(status, Status::Cancelled);
+}
+
+/// The last item sends the signal that the first awaits inside its scope.
+#[tokio::test]
+async fn pending_cancellation_does_not_block_a_scope_that_awaits_a_later_items_signal() -> Result<()> {
+    async fn run_batch(context: Context, (): ()) -> quirelog::Result<()> {
+        let context = &context;
+        let run_item = |index: u32| async move {
+            match index {
+                0 => context.defer_cancellation(context.wait_for_signal::<()>("done")).await.map(drop),
+                1 => context.sleep("work", DAY).await,
+                2 => post_event(context, "item").await.map(drop),
+                _ => context.send_signal(SESSION, ID, "done", &()).await.map(drop),
+            }
+        };
+        try_map_concurrent(0..4, 2, run_item).await.map(drop)
+    }
+    let mut engine = run_with_pending_cancellation(App::new().workflow("main", run_batch)).await?;
+    assert_eq!(get_status(&mut engine).await?, Status::Completed);
+    assert_eq!(read_events(&mut engine, SESSION).await?, ["item"]);
+    Ok(())
 }
 
 /// The first item's scope polls until all others have ended, with or without a timer.

@@ -86,3 +86,25 @@ async fn request_for_a_dropped_step_is_refused_and_ends_no_later_backoff() -> Re
     assert_eq!((count_attempts(&mut engine).await?, get_status(&mut engine).await?), (2, Status::Waiting));
     Ok(())
 }
+
+/// A held step makes no attempt, so the request's notice is still in the inbox when the later backoff begins.
+#[tokio::test]
+async fn accepted_request_for_a_step_that_is_then_dropped_ends_no_later_backoff() -> Result<()> {
+    let run_main = async |context: Context, (): ()| {
+        let mut held_charge = Box::pin(charge(&context, DAY, 1));
+        race(&mut held_charge, context.wait_for_signal::<()>("stop")).await;
+        context.wait_for_signal::<()>("start").await?;
+        drop(held_charge);
+        charge(&context, 3 * DAY, 1).await
+    };
+    let mut engine = TestEngine::start(App::new().workflow("main", run_main)).await?;
+    start_main(&mut engine).await?;
+    assert_eq!(count_attempts(&mut engine).await?, 1);
+    engine.send_signal(SESSION, ID, "stop", &()).await?;
+    engine.run_until_idle().await?;
+    engine.retry_workflow_now(SESSION, ID).await?;
+    assert_eq!(count_attempts(&mut engine).await?, 1);
+    engine.send_signal(SESSION, ID, "start", &()).await?;
+    assert_eq!((count_attempts(&mut engine).await?, get_status(&mut engine).await?), (2, Status::Waiting));
+    Ok(())
+}

@@ -33,7 +33,6 @@ use crate::operations::{Exit, OperationId, Operations};
 use crate::restore_check::{Identity, RestoreCheck, is_identity_pause};
 use crate::run::Run;
 use crate::tables::calls::{self, CalleeRetry};
-use crate::tables::lifecycle::Cancellation;
 use crate::tables::signals;
 use crate::tables::undone::{RepeatedMessages, UnrepeatedMessages};
 use crate::tables::{backoffs, journal, ordering};
@@ -137,9 +136,6 @@ pub async fn execute_workflow(runtime: &Arc<Runtime>, session: &Arc<Session>, ke
             excluded_builds: &mut excluded_builds,
             needs_replay: false,
         };
-        if is_cancel_requested {
-            executor.run.expect_cancellation();
-        }
         if let Err(error) = executor.perform_actions().await {
             Box::pin(executor.handle_error(error)).await?;
         }
@@ -493,7 +489,7 @@ impl Executor<'_> {
             || wake_at_ms.is_some_and(|deadline| deadline <= now_ms);
         let (is_cancellable, (waits, last_error)) = (operations.is_cancellable(), operations.describe_waits());
         let has_backoffs = operations.list_queue(Queue::StartAttempt).any(|(due_ms, _)| due_ms > now_ms);
-        let (mut ended_backoffs, mut is_cancellation_deferred) = (BTreeSet::new(), false);
+        let mut ended_backoffs = BTreeSet::new();
         let write = self.writer.write(|transaction| {
             if !dropped_backoffs.is_empty() {
                 backoffs::clear_backoffs(transaction.get_connection(), &transaction.row, &dropped_backoffs)?;
@@ -501,7 +497,6 @@ impl Executor<'_> {
             if let Some(entry) = transaction.take_cancellation(is_cancellable)? {
                 return Ok(Some(entry));
             }
-            is_cancellation_deferred = transaction.row.cancellation == Cancellation::Requested;
             if let Some(entry) = self.inbox.take_awaited_row(transaction, &mut *self.run, now_ms)? {
                 return Ok(Some(entry));
             }
@@ -529,9 +524,6 @@ impl Executor<'_> {
             None => return Ok(STOP),
             Some(Some(entry)) => return Ok(self.deliver(entry)),
             Some(None) => (self.has_unread_events, self.has_unread_rows, self.is_synchronized) = (false, false, true),
-        }
-        if is_cancellation_deferred {
-            self.run.expect_cancellation();
         }
         if !ended_backoffs.is_empty() {
             self.run.get_operations().end_backoffs(&ended_backoffs);
