@@ -59,11 +59,11 @@ While a losing async function runs, any step can be its own, so the check for un
 
 With a queue, such as a concurrency limiter, the main code itself calls the loser's callback. That is the same sequence of calls as `forEach(async ...)`, so the rule is removed.
 
-Both asked where a step comes from. The rule that is built asks instead whether the loser can have run at all (`losers.ts`). `await` calls the `then` of a wait for a new promise, whose trigger in `async_hooks` is the promise of the awaiting function.
-So the SDK knows when a loser is itself suspended on a timer or a signal. While all losers are, and no step from before their races has ended, later steps are not theirs. A loser in a queue awaits the queue's promise, so it still turns the check off.
-`await` of a native promise leaves no such link, which is why a loser that awaits a call does too.
+A third rule (688b860f, removed before a release) asked whether the loser can have run at all. `async_hooks` links an `await` of a timer or a signal to the awaiting function. While all losers were suspended on one,
+and no step from before their races had ended, later steps counted as the main code's. A model tester found two faults:
 
-One case remains in which the rule errs: the sleeping loser has started a second function, which waits for a promise that the main code resolves after the race. That function's steps count as the main code's.
+- The sleeping loser can have started a helper, which awaits a promise that the main code resolves after the race. That helper took an acknowledged signal without a pause. Its other steps paused a correct workflow at its end, so the rule cannot stay for unawaited steps either.
+- With two lost timeouts, a wait for a signal paused only when the first expired, so a test passed and production paused later.
 
 ## The wait of a failed `gather`
 

@@ -5,7 +5,6 @@ import { subscribe } from "node:diagnostics_channel";
 
 import { wrapCombinators } from "./combinators.js";
 import { describeBug, findCallSite } from "./errors.js";
-import { notePromiseParent } from "./losers.js";
 import { formatStep } from "./protocol.js";
 import type { WorkflowRun } from "./run.js";
 import { Branch, findBranch, SCOPE_RESOURCE_TYPE, StepScope, scopes } from "./scope.js";
@@ -37,10 +36,8 @@ export function installGuards(): void {
     subscribe(channel, () => reportNetworkUse(action));
   }
   createHook({
-    init(_asyncId, type, triggerAsyncId, resource) {
-      if (type === "PROMISE") {
-        notePromiseParent(triggerAsyncId);
-      } else if (type !== "TickObject" && type !== SCOPE_RESOURCE_TYPE) {
+    init(_asyncId, type, _triggerAsyncId, resource) {
+      if (type !== "PROMISE" && type !== "TickObject" && type !== SCOPE_RESOURCE_TYPE) {
         findBranch()?.run.noteResource(type, resource);
       }
     },

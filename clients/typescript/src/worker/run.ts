@@ -6,7 +6,6 @@
  */
 
 import { describeBug, encodeError, findCallSite, truncateMessage, WorkflowError } from "./errors.js";
-import { LosingFunctions } from "./losers.js";
 import {
   type Activation,
   type Command,
@@ -17,7 +16,7 @@ import {
   type StepId,
   type StepKind,
 } from "./protocol.js";
-import { Branch, runInScope, StepScope, scopes } from "./scope.js";
+import { Branch, type Droppable, runInScope, StepScope, scopes } from "./scope.js";
 import { STEP, Step, type StepPromise } from "./step.js";
 import { StepTable } from "./step-table.js";
 import type { StepFunction, VariableWatch } from "./variable-watch.js";
@@ -45,8 +44,7 @@ export class WorkflowRun {
   #suspendedStepCount = 0;
   #deferralCount = 0;
   /** The pending losers of combinators that are not the promise of a step. */
-  readonly #losingFunctions = new LosingFunctions();
-  #stepCount = 0;
+  readonly #losingFunctions = new Set<Droppable>();
   #markers: VersionMarkers | undefined;
   #unhandledRejections: Map<object, unknown> | undefined;
   /** What the code has started in this turn besides steps. */
@@ -150,7 +148,7 @@ export class WorkflowRun {
     body?: unknown,
   ): Step {
     const id = this.#table.allocateId(kind, name);
-    const step = new Step(id, this.#stepCount++, branch, end, body);
+    const step = new Step(id, branch, end, body);
     this.#table.addStep(step);
     branch.members?.add(step);
     const command = { type: "start" as const, step: id, request, argument_hash: argumentHash };
@@ -208,13 +206,19 @@ export class WorkflowRun {
     const step = promise[STEP];
     if (step !== undefined) {
       step.isLoser = true;
-    } else if (!branch.isDropped) {
-      this.#losingFunctions.addLoser(branch, promise, this.#stepCount);
+      return;
     }
-  }
-
-  noteAwaiter(step: Step, asyncId: number): void {
-    this.#losingFunctions.noteAwaiter(step, asyncId);
+    const loser = {
+      drop: () => {
+        this.#losingFunctions.delete(loser);
+        branch.members?.delete(loser);
+      },
+    };
+    if (!branch.isDropped) {
+      this.#losingFunctions.add(loser);
+      branch.members?.add(loser);
+      promise.then(loser.drop, loser.drop);
+    }
   }
 
   noteResource(type: string, resource: object): void {
@@ -292,7 +296,6 @@ export class WorkflowRun {
     step.isPending = false;
     this.#suspendedStepCount -= Number(step.isSuspended);
     this.#table.removeStep(step);
-    this.#losingFunctions.noteEnd(step);
     step.branch.members?.delete(step);
     step.execution?.abort();
   }
@@ -338,14 +341,14 @@ export class WorkflowRun {
       }
     }
     if (exit !== undefined) {
-      const step = isSuccess ? this.#findEffectStep() : undefined;
+      const step = isSuccess && this.#losingFunctions.size === 0 ? this.#findEffectStep() : undefined;
       return step && `the workflow ended without awaiting ${formatStep(step.id)}, which might never take effect`;
     }
-    // The pause precedes the core's next step, so the signal stays buffered.
-    for (const step of this.#losingFunctions.isEmpty ? [] : this.#table.signalWaits) {
-      if (step.isClaimed && this.#losingFunctions.mayOwnStep(step)) {
+    // Any wait may be that of a losing function. The pause precedes the core's next step, so the signal stays buffered.
+    for (const { id, isClaimed } of this.#losingFunctions.size > 0 ? this.#table.signalWaits : []) {
+      if (isClaimed) {
         return (
-          `${formatStep(step.id)} is awaited while an async function that has lost Promise.race, any or all is still running, so the ` +
+          `${formatStep(id)} is awaited while an async function that has lost Promise.race, any or all is still running, so the ` +
           "signal could be lost; pass the function uncalled to context.race, which stops its losers, or use Promise.allSettled"
         );
       }
@@ -359,8 +362,6 @@ export class WorkflowRun {
   }
 
   #findEffectStep(): Step | undefined {
-    return [...this.#table.steps].find(
-      (step) => !step.isLoser && EFFECT_KINDS.includes(step.id.kind) && !this.#losingFunctions.mayOwnStep(step),
-    );
+    return [...this.#table.steps].find(({ id, isLoser }) => !isLoser && EFFECT_KINDS.includes(id.kind));
   }
 }

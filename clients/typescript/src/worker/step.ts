@@ -32,15 +32,11 @@ export class Step implements Droppable, WaitSource {
   isClaimed = true;
   /** Whether a combinator has settled without it. */
   isLoser = false;
-  /** The async id of the promise of the first function that awaits this wait. */
-  awaiterId: number | undefined;
   execution: Execution | undefined;
 
   /** `body` is what a `transact` or `run` step executes. */
   constructor(
     readonly id: StepId,
-    /** The number of steps that its run began before it. */
-    readonly ordinal: number,
     readonly branch: Branch,
     readonly end: (outcome: Outcome, step: Step) => void,
     readonly body: unknown,
@@ -54,10 +50,6 @@ export class Step implements Droppable, WaitSource {
 
   drop(): void {
     this.branch.run.dropStep(this);
-  }
-
-  noteAwaiter(asyncId: number): void {
-    this.branch.run.noteAwaiter(this, asyncId);
   }
 
   claim(): void {

@@ -1,7 +1,5 @@
 /** The promise of a signal or a timer. See journal/typescript-races.md. */
 
-import { triggerAsyncId } from "node:async_hooks";
-
 import { type Droppable, findBranch } from "./scope.js";
 import { IS_OPAQUE } from "./variable-watch.js";
 
@@ -10,8 +8,6 @@ export interface WaitSource {
   /** The source progresses only while it has a claim. */
   claim(): void;
   release(): void;
-  /** Only a step has it. */
-  noteAwaiter?(asyncId: number): void;
 }
 
 /**
@@ -79,8 +75,6 @@ export class Wait<T> implements Promise<T>, WaitSource, Droppable {
     onFulfilled?: ((value: T) => Fulfilled | PromiseLike<Fulfilled>) | null,
     onRejected?: ((reason: unknown) => Rejected | PromiseLike<Rejected>) | null,
   ): Promise<Fulfilled | Rejected> {
-    // `await` calls it for a new promise whose trigger is that of the async function.
-    this.#sources[0]?.noteAwaiter?.(triggerAsyncId());
     return Wait.derive(this.promise.then(onFulfilled, onRejected), this);
   }
 

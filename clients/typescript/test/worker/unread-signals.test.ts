@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { type Context, WorkflowError } from "../../src/index.js";
+import type { Context } from "../../src/index.js";
 import type { Command, Job, StepId } from "../../src/worker/protocol.js";
 import { createApp, startEngine } from "./engine.js";
 import { Random } from "./random.js";
@@ -196,73 +196,59 @@ test("workflow code gets the native Promise", async () => {
   assert.deepEqual(await driver.deliver("sleep day"), ["finish [true,true]"]);
 });
 
-const sleepAndThrow = async (context: Context, name: string) => {
-  await context.sleep(name, 365 * DAY_MS);
-  throw new WorkflowError("timed out");
-};
-
-test("unawaited steps pause although the functions that lost earlier races still sleep", async () => {
-  const driver = new RunDriver(async (context) => {
-    const fetchLines = async () => await context.call("bank", "fetch");
-    await Promise.race([fetchLines(), sleepAndThrow(context, "first"), sleepAndThrow(context, "second")]);
-    await Promise.race([fetchLines(), sleepAndThrow(context, "third")]);
-    [1, 2].forEach(async (cents) => void (await context.send("bank", "post", cents)));
+/** Leaves a sleeping loser, whose helper calls `takeStep` once the main code has resolved a promise after the race. */
+async function loseWithHelper(context: Context, takeStep: () => Promise<unknown>): Promise<void> {
+  let resolveGate: Settle | undefined;
+  const gate = new Promise((resolve) => {
+    resolveGate = resolve;
   });
-  await driver.start();
-  await driver.deliver("call fetch");
-  assertPause(await driver.deliver("call fetch 1"), /ended without awaiting send "post"/);
-});
-
-test("a signal may be awaited while a losing function sleeps, and after it has thrown", async () => {
-  const driver = new RunDriver(async (context) => {
-    await Promise.race([context.call("bank", "fetch"), sleepAndThrow(context, "timeout")]);
-    return [await getVote(context), await getVote(context)];
-  });
-  await driver.start();
-  assert.deepEqual(await driver.deliver("call fetch"), ["start signal vote"]);
-  assert.deepEqual(await driver.deliver("sleep timeout"), []);
-  await driver.deliver("signal vote", { Ok: "1" });
-  assert.deepEqual(await driver.deliver("signal vote 1", { Ok: "2" }), ["finish [1,2]"]);
-});
-
-test("a losing function that awaits a signal after its timer pauses then", async () => {
-  const driver = new RunDriver(async (context) => {
-    const collect = async () => [await sleep(context), await getVote(context)];
-    await Promise.race([context.call("bank", "fetch"), collect()]);
+  const runHelper = async () => [await gate, await takeStep()];
+  const runLoser = async () => {
+    const helper = runHelper();
     await context.sleep("year", 365 * DAY_MS);
-  });
-  await driver.start();
-  await driver.deliver("call fetch");
-  assertPause(await driver.deliver("sleep day"), /signal "vote" is awaited while an async function that has lost/);
-});
-
-test("a sleeping loser's earlier steps, and those that follow them, need not be awaited", async () => {
-  const postLater = async (context: Context) => {
-    const posting = (async () => {
-      await context.call("bank", "prepare");
-      await context.call("bank", "post");
-    })();
-    await context.sleep("year", 365 * DAY_MS);
-    await posting;
+    return await helper;
   };
-  for (const isPrepared of [false, true]) {
-    const driver = new RunDriver(async (context) => {
-      await Promise.race([postLater(context), context.call("bank", "fetch")]);
-      await sleep(context);
-    });
-    await driver.start();
-    await driver.deliver("call fetch");
-    if (isPrepared) {
-      await driver.deliver("call prepare");
-    }
-    assert.deepEqual(await driver.deliver("sleep day"), ["finish null"]);
-  }
+  await Promise.race([context.call("bank", "fetch"), runLoser()]);
+  resolveGate?.(null);
+}
+
+test("the helper of a sleeping loser takes no signal without a pause", async () => {
+  const driver = new RunDriver(async (context) => {
+    await loseWithHelper(context, () => getVote(context));
+    await sleep(context);
+    return await getVote(context);
+  });
+  await driver.start();
+  assertPause(await driver.deliver("call fetch"), /signal "vote" is awaited while an async function that has lost/);
 });
 
-testKnownIssue("unawaited_steps: they pause although a losing function awaits a call", "pause", "finish", async () => {
+test("the step of a sleeping loser's helper need not be awaited", async () => {
   const driver = new RunDriver(async (context) => {
-    const fetchLines = async () => await context.call("bank", "fetch");
-    await Promise.race([fetchLines(), sleep(context)]);
+    await loseWithHelper(context, () => context.call("bank", "notify"));
+    await sleep(context);
+  });
+  await driver.start();
+  await driver.deliver("call fetch");
+  assert.deepEqual(await driver.deliver("sleep day"), ["finish null"]);
+});
+
+test("a wait for a signal beside lost timeouts pauses at once, not when one expires", async () => {
+  const driver = new RunDriver(async (context) => {
+    for (const name of ["first", "second"]) {
+      const awaitTimeout = async () => await context.sleep(name, DAY_MS);
+      await Promise.race([context.call("bank", "fetch"), awaitTimeout()]);
+    }
+    return await getVote(context);
+  });
+  await driver.start();
+  await driver.deliver("call fetch");
+  assertPause(await driver.deliver("call fetch 1"), /signal "vote" is awaited while an async function that has lost/);
+});
+
+testKnownIssue("unawaited_steps: they pause although a losing function is running", "pause", "finish", async () => {
+  const driver = new RunDriver(async (context) => {
+    const waitForYear = async () => await context.sleep("year", 365 * DAY_MS);
+    await Promise.race([waitForYear(), sleep(context)]);
     [1, 2].forEach(async (cents) => void (await context.send("bank", "post", cents)));
   });
   await driver.start();
