@@ -3,11 +3,13 @@
 QUIRELOG_TEST_SEED selects other cases.
 """
 
+import json
 import os
+import random
 import re
 from collections import Counter
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from functools import partial
@@ -43,6 +45,7 @@ from django.db.models.functions import (
     Ln,
     Log,
     Lower,
+    Mod,
     Power,
     Random,
     Right,
@@ -448,6 +451,111 @@ def build_generated_field(expression: Any) -> Any:
 
 ADD_FIELD = migrations.AddField("Row", "added", models.IntegerField(default=0))
 
+# The order of values of different types follows SQLite, so only the first two families are sorted.
+JSON_FAMILIES: list[list[Any]] = [
+    [0, 1, 5, 9, 10, -2, 0.1 + 0.2],
+    ["none", "x", "x y", "12", "5", "true", ""],
+    [5, "5", True, "true", [1, 2], "[1,2]", {"v": 1}, "none", 2**70],
+]
+
+
+@contextmanager
+def create_json_rows(rows: list[dict[str, Any]]) -> Iterator[dict[str, Any]]:
+    """Yields the manager of each alias."""
+    with ExitStack() as stack:
+        rows_by_alias = {}
+        for alias in ALIASES:
+            fields = {name: models.JSONField(null=True) for name in ("details", "fallback")}
+            rows_by_alias[alias] = get_rows(stack.enter_context(create_row_model(alias, fields)), alias)
+            for row in rows:
+                rows_by_alias[alias].create(**row)
+        yield rows_by_alias
+
+
+@pytest.mark.parametrize("family_index", range(len(JSON_FAMILIES)))
+def test_json_keys_with_defaults_match(databases: None, family_index: int) -> None:
+    generator, values, is_sorted = random.Random(SEED), JSON_FAMILIES[family_index], family_index < 2
+    choose = generator.choice
+
+    def generate_default() -> Any:
+        constant = Value(choose(values), models.JSONField())
+        return choose([constant, constant, Coalesce("fallback", constant)])
+
+    def generate_selection(depth: int) -> Any:
+        """It is never NULL, whose order follows SQLite."""
+        default = generate_selection(depth - 1) if depth else generate_default()
+        keys = [F(f"details__{choose('ab')}"), F("fallback")]
+        selection = Coalesce(*keys[: choose([1, 1, 2])], default)
+        return choose([selection, Case(When(pk__gt=generator.randrange(ROW_COUNT), then=selection), default=default)])
+
+    def list_matches(expression: Any, condition: Any, alias: str) -> Any:
+        keys = rows_by_alias[alias].alias(value=expression).order_by("pk").values_list("pk", flat=True)
+        return list(keys.filter(condition)), list(keys.exclude(condition))
+
+    def group_values(expression: Any, alias: str) -> Any:
+        groups = rows_by_alias[alias].annotate(value=expression).values_list("value").annotate(count=Count("pk"))
+        return sorted(map(repr, groups)), groups.count(), sorted(groups.values_list("count", flat=True))
+
+    def sort_rows(expression: Any, order: str, alias: str) -> Any:
+        rows = rows_by_alias[alias].annotate(value=expression).order_by(order, "pk")
+        return repr(list(rows.values_list("pk", "value"))), list(rows.values_list("pk"))
+
+    def match_subquery(expression: Any, alias: str) -> Any:
+        return list_matches(expression, Q(value__in=rows_by_alias[alias].filter(pk__lte=4).values("details__a")), alias)
+
+    def count_stored_values(expression: Any, value: Any, alias: str) -> Any:
+        with transaction.atomic(alias):
+            rows_by_alias[alias].update(fallback=expression)
+            row_count = rows_by_alias[alias].filter(fallback=value).count()
+            transaction.set_rollback(True, alias)
+        return row_count
+
+    rows = [
+        {
+            "details": {key: choose(values) for key in "ab" if generator.random() < 0.5},
+            "fallback": choose([None, choose(values)]),
+        }
+        for _ in range(ROW_COUNT)
+    ]
+    with create_json_rows(rows) as rows_by_alias, compare_databases(1) as comparison:
+        for index in range(20):
+            expression, other = generate_selection(index % 2), generate_selection(0)
+            conditions = [Q(value=choose(values)), Q(value__in=generator.sample(values, 3)), Q(value=other)]
+            conditions += [Q(value=generate_default()), Q(value=F("details__b")), Q(details__b=F("value"))]
+            if is_sorted:
+                conditions += [Q(**{f"value__{choose(['lt', 'gte'])}": bound}) for bound in (choose(values), other)]
+                conditions.append(Q(value__range=sorted(generator.sample(values, 2))))
+                comparison.run_case(("order", expression), partial(sort_rows, expression, choose(["value", "-value"])))
+            for condition in conditions:
+                comparison.run_case((expression, condition), partial(list_matches, expression, condition))
+            comparison.run_case(("group", expression), partial(group_values, expression))
+            comparison.run_case(("subquery", expression), partial(match_subquery, expression))
+        for value in values:
+            expression = Coalesce("details__absent", Value(value, models.JSONField()))
+            comparison.run_case(("update", value), partial(count_stored_values, expression, value))
+            for default in (
+                expression,
+                Coalesce("details__absent", Value(json.dumps(value)), output_field=models.JSONField()),
+            ):
+                comparison.run_case(default, partial(list_matches, default, Q(value=value)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")
+def test_known_issue_json_default_equals_a_key_in_a_count_of_distinct_values(databases: None) -> None:
+    with create_json_rows([{"details": {"a": "x"}}, {"details": {}}]) as rows_by_alias:
+        values = rows_by_alias["default"].values(value=Coalesce("details__a", Value("x", models.JSONField())))
+        assert values.distinct().count() == 1
+
+
+@pytest.mark.parametrize("alias", ALIASES)
+def test_generated_json_keeps_its_type(databases: None, alias: str) -> None:
+    code = models.GeneratedField(expression=F("details__code"), output_field=models.JSONField(), db_persist=True)
+    with create_row_model(alias, {"details": models.JSONField(), "code": code}) as state:
+        rows, values = get_rows(state, alias), ["5", 5, "x", True, [1]]
+        for value in values:
+            rows.create(details={"code": value})
+        assert repr(list(rows.order_by("pk").values_list("code", flat=True))) == repr(values)
+
 
 @pytest.mark.parametrize("alias", ALIASES)
 def test_renamed_fields_keep_their_indexes_and_constraints(databases: None, alias: str) -> None:
@@ -487,6 +595,10 @@ def test_renamed_fields_keep_their_indexes_and_constraints(databases: None, alia
         migrations.AddField("Row", "magnitude", build_generated_field(Ln("weight"))),
         migrations.AddIndex("Row", models.Index(Ln("weight"), name="by_magnitude")),
         migrations.AddConstraint("Row", models.CheckConstraint(condition=Q(id__gt=Ln("weight")), name="is_small")),
+        migrations.AddField("Row", "inverse", build_generated_field(1.0 / F("weight"))),
+        migrations.AddConstraint(
+            "Row", models.CheckConstraint(condition=Q(id__gte=1.0 / F("weight")), name="is_large")
+        ),
     ],
 )
 def test_schema_refuses_an_argument_outside_the_domain(databases: None, alias: str, operation: Any) -> None:
@@ -500,7 +612,10 @@ def test_schema_refuses_an_argument_outside_the_domain(databases: None, alias: s
             get_rows(state, alias).update(weight=0)
 
 
-@pytest.mark.parametrize("expression", [Ln("cents"), Log(10, "cents"), (F("cents") - 1) ** 0.5])
+@pytest.mark.parametrize(
+    "expression",
+    [Ln("cents"), Log(10, "cents"), (F("cents") - 1) ** 0.5, 5 / F("cents"), 5 % F("cents"), Mod(5, "cents")],
+)
 @pytest.mark.parametrize("is_index", [False, True])
 def test_table_with_a_row_outside_the_domain_can_be_rebuilt(
     databases: None, monkeypatch: pytest.MonkeyPatch, expression: Any, is_index: bool
@@ -516,3 +631,19 @@ def test_table_with_a_row_outside_the_domain_can_be_rebuilt(
         get_rows(state, "default").create(cents=0)
         rows = get_rows(apply_operation("default", state, ADD_FIELD), "default")
         assert rows.values_list("magnitude", "added").get() == (None, 0)
+
+
+def test_table_with_an_unchecked_zero_divisor_can_get_a_constraint(
+    databases: None, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    constraint = models.CheckConstraint(condition=Q(id__lt=50 / F("cents")), name="is_small")
+    monkeypatch.setattr(connections["default"], "checks_domains_in_schema", False)
+    with create_row_model("default", {"cents": models.IntegerField()}, constraints=[constraint]) as state:
+        monkeypatch.undo()
+        get_rows(state, "default").create(cents=0)
+        operation = migrations.AddConstraint(
+            "Row", models.CheckConstraint(condition=Q(cents__gte=0), name="is_positive")
+        )
+        rows = get_rows(apply_operation("default", apply_operation("default", state, operation), ADD_FIELD), "default")
+        with pytest.raises(IntegrityError, match="is_positive"):
+            rows.update(id=-99, cents=-1)

@@ -8,14 +8,14 @@ from typing import Any
 from django.core.exceptions import EmptyResultSet, FullResultSet
 from django.db import DataError
 from django.db.models import Q, QuerySet, Subquery, Value
-from django.db.models.expressions import Col, ColPairs, RawSQL
+from django.db.models.expressions import Col, ColPairs, RawSQL, Ref
 from django.db.models.sql import Query, compiler
 from django.db.transaction import TransactionManagementError
 
 from ..dbapi.client_connection import FOR_UPDATE_COMMENT
 from .binding import check_query_session
 from .expressions import StoredValue, compile_as_type, compile_expression
-from .json_values import decode_tagged_value, tag_key_transforms
+from .json_values import decode_tagged_value, tag_key_transforms, tag_sort_key
 from .subqueries import check_single_row, has_application_sql, list_row_set_operands
 from .value_types import (
     DATE_TYPES,
@@ -128,6 +128,14 @@ class SQLCompiler(compiler.SQLCompiler):
             with suppress(EmptyResultSet):
                 columns[index] = node, compile_as_type(self, node, TIMESTAMP), alias
         return columns, *details
+
+    def collapse_group_by(self, expressions: Any, having: Any) -> Any:
+        def tag_group_key(node: Any) -> Any:
+            # Only the result of an executed query is tagged already.
+            source = node.source if isinstance(node, Ref) and not self.is_executed else node
+            return node if (tagged_node := tag_sort_key(source)) is source else tagged_node
+
+        return list(map(tag_group_key, super().collapse_group_by(expressions, having)))
 
     def get_combinator_sql(self, combinator: str, all: bool) -> Any:
         columns = zip(*self._list_part_types(self.query), strict=False)

@@ -20,7 +20,14 @@ from django.db.models import (
     Value,
     Window,
 )
-from django.db.models.expressions import Col, CombinedExpression, DatabaseDefault, ExpressionList, SQLiteNumericMixin
+from django.db.models.expressions import (
+    Col,
+    CombinedExpression,
+    DatabaseDefault,
+    ExpressionList,
+    OrderBy,
+    SQLiteNumericMixin,
+)
 from django.db.models.functions import (
     Abs,
     ACos,
@@ -57,8 +64,9 @@ from .conversions import (
     get_conversion,
     get_schema_template,
 )
-from .json_values import compile_json_text, has_json_text, tag_comparison_operands
+from .json_values import compile_json_text, has_json_text, tag_comparison, tag_sort_key
 from .operations import Fragment, fill_template
+from .subqueries import list_row_set_operands
 from .value_types import (
     BOOLEAN,
     DATE,
@@ -416,7 +424,7 @@ def _list_arithmetic_operands(node: Any) -> list[Any]:
 
 def _check_divisor(compiler: Any, node: Any, divisor: Fragment, dividend_parts: list[Any]) -> Fragment:
     """SQLite's quotient would be NULL, which an update would store."""
-    if isinstance(node, Value) and node.value and not is_text_literal(node):
+    if not _checks_domains(compiler) or (isinstance(node, Value) and node.value and not is_text_literal(node)):
         return divisor
     # A copy of the dividend itself would double the SQL with each division.
     operands = _compile_null_checks(compiler, dividend_parts)
@@ -561,6 +569,13 @@ def _compile_json_container(node: Any, compiler: Any) -> Fragment:
     return _compile_with_django(container, compiler)
 
 
+@_compile_operation.register(OrderBy)
+def _compile_order(node: Any, compiler: Any) -> Fragment:
+    order = node.copy()
+    order.expression = tag_sort_key(node.expression)
+    return _compile_with_django(order, compiler)
+
+
 @_compile_operation.register(Random)
 def _compile_random(node: Any, compiler: Any) -> Fragment:
     return f"((random() & {2**53 - 1}) / {2**53}.0)", []
@@ -596,10 +611,10 @@ def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
     if node.lookup_name not in _COMPARISON_NAMES:
         return _compile_with_django(node, compiler)
-    if json_operands := tag_comparison_operands(node):
-        node = copy(node)
-        node.lhs, node.rhs = json_operands
-    if json_operands or not hasattr(node.rhs, "resolve_expression"):
+    if (json_lookup := tag_comparison(node)) is not None:
+        compiler.row_set_operands = list_row_set_operands(json_lookup) or compiler.row_set_operands
+        return _compile_with_django(json_lookup, compiler)
+    if not hasattr(node.rhs, "resolve_expression"):
         return _compile_with_django(node, compiler)
     if node.lookup_name == "in" and isinstance(node.rhs, ExpressionList):
         first_element, *other_elements = node.rhs.get_source_expressions()

@@ -2,13 +2,16 @@
 
 Django's key transform yields a bare SQL value, so the string "5" and the JSON text 5 look the same, and SQLite takes the
 JSON text of a column for a string. In the tagged form a number is a number, a string is a blob, and any other value is its
-JSON text. That form loses no type, and sorts as the bare one does. See journal/bug-django-json-values-lose-their-type.md.
+JSON text. That form loses no type, and sorts as the bare one does. An expression that can yield a key's value has it
+in every operand, so equal values are equal whichever operand yields them. See journal/bug-django-json-values-lose-their-type.md.
 """
 
 import json
+from copy import copy
+from functools import partial
 from typing import Any
 
-from django.db.models import Expression, ExpressionWrapper, JSONField, Subquery, Value, Window
+from django.db.models import Expression, ExpressionWrapper, Field, JSONField, Subquery, Value, Window
 from django.db.models.expressions import Col, ExpressionList
 from django.db.models.fields.json import KeyTransform, compile_json_path
 from django.db.models.functions import Cast, Greatest, JSONArray, JSONObject, Least, NullIf
@@ -30,6 +33,12 @@ _TAGGED_TEMPLATE = (
     "(CASE json_type({0}, {1}) WHEN 'text' THEN CAST(json_extract({0}, {1}) AS BLOB) "
     "WHEN typeof(json_extract({0}, {1})) THEN coalesce(json_extract({0}, {1}), 'null') ELSE ({0}) -> {1} END)"
 )
+# It reads an operand as `JSONField` does: a text that is no JSON is a string.
+_TAGGED_OPERAND_TEMPLATE = (
+    "(CASE WHEN typeof({0}) <> 'text' THEN {0} WHEN NOT json_valid({0}) THEN CAST({0} AS BLOB) "
+    "ELSE CASE json_type({0}) WHEN 'text' THEN CAST(json_extract({0}, '$') AS BLOB) "
+    "WHEN typeof(json_extract({0}, '$')) THEN coalesce(json_extract({0}, '$'), 'null') ELSE JSON_TEXT END END)"
+)
 _TEXT_TEMPLATE = (
     "CASE typeof({0}) WHEN 'blob' THEN json_quote(CAST({0} AS TEXT)) WHEN 'real' THEN quote({0}) "
     "ELSE CAST({0} AS TEXT) END"
@@ -38,11 +47,15 @@ _LENIENT_TEXT_TEMPLATE = "CASE WHEN NOT json_valid({0}) THEN json_quote({0}) ELS
 
 
 class _TaggedValue(Expression):
-    """The tagged form of a key transform, or of a whole JSON value."""
+    """The tagged form of a key transform, or of a whole JSON value.
 
-    def __init__(self, expression: Any) -> None:
-        super().__init__(expression.output_field)
-        self.expression = expression
+    `keeps_spacing` is for a value that is stored, since Django's lookups compare a column with the text that `json.dumps` writes.
+    """
+
+    def __init__(self, expression: Any, keeps_spacing: bool = False) -> None:
+        super().__init__(expression.output_field if get_declared_type(expression) is JSON else JSONField())
+        self.expression, self.keeps_spacing = expression, keeps_spacing
+        self.empty_result_set_value = getattr(expression, "empty_result_set_value", NotImplemented)
 
     def get_source_expressions(self) -> list[Any]:
         return [self.expression]
@@ -51,44 +64,56 @@ class _TaggedValue(Expression):
         (self.expression,) = expressions
 
     def as_sql(self, compiler: Any, connection: Any) -> Fragment:
-        return fill_template(_TAGGED_TEMPLATE, *_compile_document_and_path(compiler, self.expression))
+        node = self.expression
+        if _is_key_transform(node):
+            return fill_template(_TAGGED_TEMPLATE, *_compile_document_and_path(compiler, node))
+        template = _TAGGED_OPERAND_TEMPLATE.replace("JSON_TEXT", "{0}" if self.keeps_spacing else "json({0})")
+        return _apply_template(compiler, template, node, compiler.compile(node))
 
 
 def _compile_document_and_path(compiler: Any, node: Any) -> tuple[Fragment, Fragment]:
-    if not isinstance(node, KeyTransform):
-        return compiler.compile(node), ("'$'", [])
     sql, parameters, keys = node.preprocess_lhs(compiler, compiler.connection)
     return (sql, parameters), ("%s", [compile_json_path(keys)])
 
 
-def tag_key_transforms(node: Any) -> Any | None:
+def tag_key_transforms(node: Any, *, keeps_spacing: bool = False) -> Any | None:
     """Returns `node` in a form that `decode_tagged_value` reads, or None unless it can yield a key transform's value."""
-    if isinstance(node, Col | Value) or not _selects_key_transform(node):
-        return None
-    if isinstance(node, KeyTransform):
-        return _TaggedValue(node)
+    return _tag_value(node, keeps_spacing) if _selects_key_transform(node) else None
+
+
+def tag_sort_key(node: Any) -> Any:
+    """For ORDER BY and GROUP BY. A key transform by itself has only one form, and may have an index."""
+    return node if isinstance(node, KeyTransform) else tag_key_transforms(node) or node
+
+
+def _tag_value(node: Any, keeps_spacing: bool = False) -> Any:
+    tag_operand = partial(_tag_value, keeps_spacing=keeps_spacing)
+    # The tag goes inside a subquery, which `in` reads as a set of rows.
+    is_subquery = is_plain_subquery(node) and not getattr(node, "query", node).combinator
+    if isinstance(node, KeyTransform) or not (is_subquery or _selects_key_transform(node)):
+        return _TaggedValue(node, keeps_spacing)
     if isinstance(node, Query):
         query = node.clone()
-        query.select = tuple(map(_tag_operand, query.select))
-        query.annotations.update({name: _tag_operand(value) for name, value in query.annotation_select.items()})
+        query.select = tuple(map(tag_operand, query.select))
+        query.annotations.update({name: tag_operand(value) for name, value in query.annotation_select.items()})
         query._annotation_select_cache = None
         return query
     if isinstance(node, Subquery | Window):
         source, *other_sources = node.get_source_expressions()
         result = node.copy()
-        result.set_source_expressions([_tag_operand(source), *other_sources])
+        result.set_source_expressions([tag_operand(source), *other_sources])
         return result
-    return replace_value_operands(node, _tag_operand)
+    return replace_value_operands(node, tag_operand)
 
 
-def _tag_operand(node: Any) -> Any:
-    return tag_key_transforms(node) or node
+def _is_key_transform(node: Any) -> bool:
+    return type(node) is KeyTransform and get_declared_type(node) is JSON
 
 
 def _selects_key_transform(node: Any) -> bool:
     """It does not look into a comparison of several operands, whose result the tags would change."""
     if isinstance(node, KeyTransform):
-        return type(node) is KeyTransform and get_declared_type(node) is JSON
+        return _is_key_transform(node)
     is_selection = isinstance(node, (*SELECTING_CLASSES, ExpressionWrapper, Window)) or is_plain_subquery(node)
     if not is_selection or isinstance(node, Greatest | Least | NullIf) or getattr(node, "combinator", None):
         return False
@@ -103,7 +128,7 @@ def has_json_text(node: Any) -> bool:
             return all(map(has_known_form, operands))
         return isinstance(node, Col | Value | Cast | JSONArray | JSONObject | _TaggedValue)
 
-    return infer_value_type(node) is JSON and has_known_form(_tag_operand(node))
+    return infer_value_type(node) is JSON and has_known_form(tag_key_transforms(node) or node)
 
 
 def decode_tagged_value(value: Any, *_: Any) -> Any:
@@ -115,9 +140,9 @@ def decode_tagged_value(value: Any, *_: Any) -> Any:
 
 def compile_json_text(compiler: Any, node: Any, *, is_lenient: bool = False) -> Fragment:
     """With `is_lenient`, a text that is no JSON is a string, as it is for `JSONField`."""
-    if isinstance(node, KeyTransform) and _selects_key_transform(node):
+    if _is_key_transform(node):
         return fill_template("(({0}) -> {1})", *_compile_document_and_path(compiler, node))
-    if (tagged_node := tag_key_transforms(node)) is not None:
+    if (tagged_node := tag_key_transforms(node, keeps_spacing=True)) is not None:
         fragment = _apply_template(compiler, _TEXT_TEMPLATE, tagged_node, compiler.compile(tagged_node))
     else:
         fragment = compiler.compile(node)
@@ -133,18 +158,27 @@ def _apply_template(compiler: Any, template: str, node: Any, fragment: Fragment)
     return fill_template(f"(SELECT {template.format('value')} FROM (SELECT {{0}} AS value))", fragment)
 
 
-def tag_comparison_operands(lookup: Any) -> tuple[Any, Any] | None:
-    """For a lookup that compares constants with a key transform inside another expression, whose lookups do not apply."""
-    if isinstance(lookup.lhs, KeyTransform) or (left := tag_key_transforms(lookup.lhs)) is None:
-        return None
+def tag_comparison(lookup: Any) -> Any | None:
+    """For a lookup with an operand that has a key transform inside another expression, whose lookups do not apply."""
+    left, right = lookup.lhs, lookup.rhs
+    is_constant = not hasattr(right, "resolve_expression")
     has_several = lookup.lookup_name in ("in", "range")
-    if isinstance(lookup.rhs, Value) and get_declared_type(lookup.rhs) is JSON and not has_several:
-        return left, _TaggedValue(lookup.rhs)
-    if hasattr(lookup.rhs, "resolve_expression") or (has_several and not lookup.rhs):
+    is_list = has_several and (is_constant or isinstance(right, ExpressionList))
+    elements = right.get_source_expressions() if isinstance(right, ExpressionList) else right if is_list else [right]
+    nodes = [left] if is_constant else [left, *elements]
+    if not any(_selects_key_transform(node) and not isinstance(node, KeyTransform) for node in nodes):
         return None
-    constants = [
-        _TaggedValue(Value(value, left.output_field)) for value in (lookup.rhs if has_several else [lookup.rhs])
-    ]
-    if lookup.lookup_name == "in":
-        return left, ExpressionList(*constants, output_field=JSONField())
-    return left, constants if has_several else constants[0]
+    is_union = has_several and getattr(getattr(right, "query", right), "combinator", None)
+    if is_union or not elements or any(get_declared_type(node) is not JSON for node in nodes):
+        return None
+    operands = [_tag_value(Value(element, left.output_field) if is_constant else element) for element in elements]
+    result = copy(lookup)
+    if isinstance(left, KeyTransform):
+        # A key's own lookups would convert the parameters of the right side.
+        result.__class__ = Field.get_lookups()[lookup.lookup_name]
+    result.lhs = _tag_value(left)
+    if not is_list:
+        (result.rhs,) = operands
+    else:
+        result.rhs = ExpressionList(*operands, output_field=JSONField()) if lookup.lookup_name == "in" else operands
+    return result

@@ -1,6 +1,5 @@
 """Django's schema editor for SQLite, with what its table rebuilds need here."""
 
-import re
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from copy import copy
@@ -15,11 +14,10 @@ from django.db.models import Value
 from .compiler import convert_for_column
 from .conversions import build_decimal_limit_check, get_conversion
 from .expressions import FinalExpression, compile_as_type
+from .json_values import compile_json_text
 from .operations import Fragment, fill_template
 from .renames import list_new_names, rename_in_definition
-from .value_types import DECIMAL, NULL, get_field_type, infer_value_type
-
-_DOMAIN_ERROR_PATTERN = re.compile(r"an argument of (\w+) is outside its domain")
+from .value_types import DECIMAL, JSON, NULL, get_field_type, infer_value_type
 
 
 class _SchemaValue(FinalExpression):
@@ -29,6 +27,8 @@ class _SchemaValue(FinalExpression):
         field, node = self.output_field, self.expression
         # Django sets this in all other queries of a schema, but not in that of a default.
         compiler.query.alias_cols = False
+        if get_field_type(field) is JSON:
+            return compile_json_text(compiler, node)
         fragment = compile_as_type(compiler, node, get_field_type(field))
         if get_field_type(field) is DECIMAL and None not in (field.max_digits, field.decimal_places):
             return fill_template(build_decimal_limit_check(field, is_in_schema=True), fragment)
@@ -70,6 +70,8 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     deferred_sql: list[Any]
     _copy_source: tuple[str, str] | None = None
     """During a rebuild: the old table's name, and the query of its converted rows."""
+    _new_constraint: Any = None
+    """During `add_constraint`, whose model has it already."""
 
     def __exit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
@@ -115,25 +117,41 @@ class DatabaseSchemaEditor(schema.DatabaseSchemaEditor):
     def _remake_table(
         self, model: Any, create_field: Any = None, delete_field: Any = None, alter_fields: Any = None
     ) -> None:
-        """A table whose rows were stored without the check of a function's domain stays without it, if one would fail."""
+        """A table that already has a row which fails the checks of domains and divisors stays without them."""
         deferred_sql = list(self.deferred_sql)
         try:
             self._rebuild_table(model, create_field, delete_field, alter_fields)
-        except DataError as error:
-            match = _DOMAIN_ERROR_PATTERN.search(str(error))
-            if not (match and self._has_unchecked_call(model._meta.db_table, match[1])):
+        except DataError:
+            self.deferred_sql = deferred_sql
+            if self._can_rebuild_unchanged(model):
                 raise
-            self.deferred_sql, self.connection.checks_domains_in_schema = deferred_sql, False
+            self.connection.checks_domains_in_schema = False
             try:
                 self._rebuild_table(model, create_field, delete_field, alter_fields)
             finally:
                 self.connection.checks_domains_in_schema = True
 
-    def _has_unchecked_call(self, table_name: str, function_name: str) -> bool:
-        with self.connection.cursor() as cursor:
-            cursor.execute("SELECT group_concat(sql, ' ') FROM sqlite_master WHERE tbl_name = %s", [table_name])
-            (sql,) = cursor.fetchone()
-        return len(re.findall(rf"\b{function_name}\(", sql)) > _DOMAIN_ERROR_PATTERN.findall(sql).count(function_name)
+    def _can_rebuild_unchanged(self, model: Any) -> bool:
+        """Tries it and rolls it back. If it succeeds, an error of the real rebuild comes from the migration's own change."""
+        options, deferred_sql, self.deferred_sql = model._meta, self.deferred_sql, []
+        constraints = options.constraints
+        options.constraints = [constraint for constraint in constraints if constraint != self._new_constraint]
+        try:
+            with transaction.atomic(self.connection.alias):
+                self._rebuild_table(model, None, None, None)
+                transaction.set_rollback(True, self.connection.alias)
+        except DataError:
+            return False
+        finally:
+            options.constraints, self.deferred_sql = constraints, deferred_sql
+        return True
+
+    def add_constraint(self, model: Any, constraint: Any) -> None:
+        self._new_constraint = constraint
+        try:
+            super().add_constraint(model, constraint)
+        finally:
+            self._new_constraint = None
 
     def _rebuild_table(self, model: Any, create_field: Any, delete_field: Any, alter_fields: Any) -> None:
         columns = {field.column: self.quote_name(field.column) for field in model._meta.local_concrete_fields}
