@@ -371,6 +371,55 @@ def test_start_is_rolled_back_with_its_explicit_block(servers: list[dict[str, An
         assert {workflow.id for workflow in session.list_workflows()} == expected_ids
 
 
+@pytest.mark.parametrize("join_mode", [None, "create_savepoint", "rollback_only"])
+def test_close_of_an_explicit_block_discards_its_start_with_its_row(
+    servers: list[dict[str, Any]], join_mode: Any
+) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session(f"closed-block-{join_mode}")
+        session.transact("CREATE TABLE payout (id)")
+        with session.begin() as transaction, open_connection(transaction) as connection:
+            if join_mode:
+                connection.begin()
+            for sql in ("INSERT INTO payout VALUES ('closed')", "SELECT 1"):
+                with Session(connection, join_transaction_mode=join_mode or "conditional_savepoint") as orm:
+                    orm.begin()
+                    start_payout(transaction, sql.split()[0])
+                    orm.execute(sa.text(sql))
+        is_kept = join_mode == "rollback_only"
+        assert session.query("SELECT id FROM payout").results[0].rows == [("closed",)] * is_kept
+        assert len(list(session.list_workflows())) == 2 * is_kept
+
+
+@pytest.mark.parametrize(
+    ("sql", "is_write"),
+    [
+        ("WITH r AS (SELECT 1) SELECT * FROM r", False),
+        (
+            """with "update" AS (SELECT replace('delete', 'a', 'b') [into], 1 AS a$into) /* into */ VALUES (:update)""",
+            False,
+        ),
+        ("VALUES (1)", False),
+        ("EXPLAIN QUERY PLAN DELETE FROM payout", False),
+        ("WITH r AS (SELECT '--') REPLACE INTO payout SELECT * FROM r", True),
+        ("WITH r AS (SELECT 1)update payout SET id = 2", True),
+        ("WITH r AS (SELECT 1) DELETE FROM payout", True),
+    ],
+)
+def test_only_a_direct_write_keeps_the_start_of_a_failed_block(
+    servers: list[dict[str, Any]], sql: str, is_write: bool
+) -> None:
+    with Client(servers[0]["url"]) as client:
+        session = client.get_session(f"direct-statement-{sql.encode().hex()[-40:]}")
+        session.transact("CREATE TABLE payout (id)")
+        with session.begin() as transaction, open_session(transaction) as orm, suppress(KeyError), orm.begin():
+            transaction.execute(sql, {"update": 1} if ":update" in sql else ())
+            start_payout(transaction, "failed")
+            orm.execute(sa.text("INSERT INTO payout VALUES ('failed')"))
+            raise KeyError
+        assert len(list(session.list_workflows())) == is_write
+
+
 def test_rollback_keeps_the_start_of_a_direct_write_that_it_keeps(servers: list[dict[str, Any]]) -> None:
     with Client(servers[0]["url"]) as client:
         session = client.get_session("direct-write")

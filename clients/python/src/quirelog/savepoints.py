@@ -10,11 +10,16 @@ _STATEMENT_PATTERN = re.compile(
     rf"\b(?:{_GAP}SAVEPOINT\b)?)\b{_GAP}(?P<name>{_NAME})",
     re.IGNORECASE | re.DOTALL,
 )
-_READ_PATTERN = re.compile(rf"{_GAP}SELECT\b", re.IGNORECASE | re.DOTALL)
+_READ_PATTERN = re.compile(rf"{_GAP}(?:SELECT|VALUES|EXPLAIN|(?P<with>WITH))\b", re.IGNORECASE | re.DOTALL)
+_TOKEN_PATTERN = re.compile(rf"--[^\n]*+|/\*.*?(?:\*/|\Z)|[:@#]?(?:{_NAME})", re.DOTALL)
+# They are reserved, and each write that can follow WITH has one.
+_WRITE_KEYWORDS = frozenset({"INTO", "UPDATE", "DELETE"})
 
 
 def may_write(sql: str) -> bool:
-    return not _READ_PATTERN.match(sql)
+    if not (match := _READ_PATTERN.match(sql)):
+        return True
+    return bool(match["with"]) and not _WRITE_KEYWORDS.isdisjoint(map(str.upper, _TOKEN_PATTERN.findall(sql)))
 
 
 class SavepointStatement(NamedTuple):

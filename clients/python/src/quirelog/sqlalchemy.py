@@ -9,6 +9,7 @@ from weakref import WeakKeyDictionary
 
 from sqlalchemy import URL, Connection, Engine, NullPool, create_engine, event
 from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
+from sqlalchemy.engine import Transaction as CoreTransaction
 from sqlalchemy.exc import ArgumentError
 from sqlalchemy.orm import Session, SessionTransaction, SessionTransactionOrigin
 from sqlalchemy.util import asbool
@@ -21,6 +22,7 @@ DEFAULT_PORT = 7400
 
 _enclosing_transaction: ContextVar[Transaction] = ContextVar("enclosing_transaction")
 _rollback_handlers: WeakKeyDictionary[SessionTransaction, list[Callable[[], None]]] = WeakKeyDictionary()
+_core_transactions: WeakKeyDictionary[SessionTransaction, CoreTransaction] = WeakKeyDictionary()
 
 
 class QuirelogCompiler(SQLiteCompiler):
@@ -107,6 +109,28 @@ def _mark_orm_block(session: Session, block: SessionTransaction) -> None:
 def _discard_actions_of_orm_block(session: Session) -> None:
     if block := session.get_nested_transaction() or session.get_transaction():
         for discard_actions in _rollback_handlers.pop(block, []):
+            discard_actions()
+
+
+@event.listens_for(Session, "after_begin")
+def _note_core_transaction(session: Session, block: SessionTransaction, connection: Connection) -> None:
+    core_transaction = connection.get_nested_transaction() or connection.get_transaction()
+    if block in _rollback_handlers and core_transaction and isinstance(connection.dialect, QuirelogDialect):
+        _core_transactions[block] = core_transaction
+
+
+@event.listens_for(Session, "after_commit", insert=True)
+def _keep_actions_of_orm_block(session: Session) -> None:
+    if block := session.get_nested_transaction() or session.get_transaction():
+        _rollback_handlers.pop(block, None)
+
+
+@event.listens_for(Session, "after_transaction_end", insert=True)
+def _discard_actions_of_closed_block(session: Session, block: SessionTransaction) -> None:
+    """`close` rolls back without `after_rollback`, unless the block has only joined its connection's transaction."""
+    handlers, core_transaction = _rollback_handlers.pop(block, []), _core_transactions.pop(block, None)
+    if core_transaction and not core_transaction.is_active:
+        for discard_actions in handlers:
             discard_actions()
 
 
