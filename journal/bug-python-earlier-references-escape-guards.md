@@ -1,4 +1,4 @@
-# Earlier references to Python's clock escaped the guards
+# Earlier references to Python's clock escape the guards (open)
 
 **Found by** a model reviewer of the manual's caveats.
 
@@ -6,9 +6,13 @@
 
 **Cause.** The first `App` replaces attributes of the module `time` and of the classes of dates. A module's imports run before that.
 
-**Fix** (`earlier_references.py`). One pass over the process's objects replaces those functions in globals, closures, default arguments and dataclass fields. The standard library's globals stay.
+**What failed** (9717c5f6, removed before a release). One pass over the process's objects replaced those functions in globals, closures, default arguments and dataclass fields. A model tester found two faults:
 
-**Open.** Any other holder keeps the original, above all the validator of a Pydantic model, which is native code. Neither option was built: `model_rebuild` would have to repeat for every model and `TypeAdapter` that embeds it,
-and to patch the built-in function's C structure depends on the layout of each Python release.
+- If `time.time` or `time.sleep` was patched by a function that calls the original, as with `freezegun` or `mock.patch`, the pass replaced the patch's own reference. Each later call raised `RecursionError`. That alone could be fixed.
+- 0.4.0's manual says that an earlier reference reads the real clock, and correct programs rely on it. One that logs `len(rows) / (time() - start_s)` paused with `ZeroDivisionError`, as could any library that imports `time` so.
+  Nothing tells such a reference from a mistaken one.
 
-**Tests.** `test_earlier_references.py`, with the expected failure `test_known_issue_factory_of_a_model_reads_the_recorded_time`.
+The pass also missed the validator of a Pydantic model, which is native code.
+
+**Tests.** In `test_earlier_references.py`: `test_earlier_references_read_the_real_clock`, `test_app_may_be_created_while_a_function_of_time_is_patched`,
+and the expected failures `test_known_issue_imported_sleep_pauses` and `test_known_issue_default_factory_reads_the_recorded_time`.

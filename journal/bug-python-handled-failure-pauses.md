@@ -11,9 +11,10 @@ A listener with a bug is cancelled by the same call as an unneeded fallback, and
 
 **Fix.** `cancel` is asyncio's own, and discards every exception. A plain future's exception is only logged.
 
-**`asyncio.wait(FIRST_EXCEPTION)`** hid a bug too, because it calls `exception()` to test for one. That call no longer counts as a retrieval. Code that ignores such an exception already paused if its task was the last to end, or with another `return_when`.
+**`asyncio.wait(FIRST_EXCEPTION)`** hides a bug too, because it calls `exception()` to test for one. 5dd0c95e stopped counting that call as a retrieval, and was removed before a release: a model tester's two correct programs paused, also after sleeping under 0.4.0.
+One catches the first of two exceptions from `task.result()`, and the other learns of the failure from `pending`.
 
-**Test.** `test_cancel_discards_the_exception_of_a_task`, `test_bug_in_a_task_pauses_after_first_exception` and `test_exception_may_be_handled_after_first_exception` in `test_background_tasks.py`, and two expected failures there.
+**Test.** `test_cancel_discards_the_exception_of_a_task`, `test_first_exception_may_leave_an_exception_unretrieved` and `test_exception_may_be_handled_after_first_exception` in `test_background_tasks.py`, and two expected failures there.
 
-**Cost.** As in 0.4.0, cancelling a failed task hides its bug, and so does `gather` after its first error. No rule can end either: the correct program runs the same calls, and differs only in whether its author expected the exception.
+**Cost.** As in 0.4.0, cancelling a failed task hides its bug, and so do `asyncio.wait(FIRST_EXCEPTION)` and `gather` after its first error. No rule can end these: the correct program runs the same calls, and differs only in whether its author expected the exception.
 For `gather` that is `try: await gather(parse(a), parse(b)) except ValueError`, when both inputs are invalid.

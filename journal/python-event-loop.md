@@ -44,7 +44,7 @@ Wrong guess: that this frees everything. A local variable held the unwinding exc
 
 ## Blocking code
 
-An audit hook refuses sockets and subprocesses while a workflow's loop is running. Python 3.11 has no event for `time.sleep`, so the module's attribute is wrapped; [so is an earlier `from time import sleep`](bug-python-earlier-references-escape-guards.md).
+An audit hook refuses sockets and subprocesses while a workflow's loop is running. Python 3.11 has no event for `time.sleep`, so the module's attribute is wrapped, but [not an earlier `from time import sleep`](bug-python-earlier-references-escape-guards.md).
 An import sandbox was not built: step functions need the application's own libraries, and every run would pay for it.
 
 A loop without an `await` would silence the worker, then the next one, until the server has [isolated it](worker-failures.md). So a thread signals the main thread when the loop stops, and the handler raises inside the blocking code.

@@ -164,7 +164,32 @@ def test_exception_may_be_handled_after_first_exception(handling: str) -> None:
     assert core.get_output() == "handled"
 
 
-def test_bug_in_a_task_pauses_after_first_exception() -> None:
+@pytest.mark.parametrize("reads_results", [False, True])
+def test_first_exception_may_leave_an_exception_unretrieved(reads_results: bool) -> None:
+    async def parse_amounts(context: Context) -> str:
+        rate = asyncio.create_task(context.sleep("rate", DAY))
+
+        async def parse_amount(text: str) -> int:
+            await rate
+            return int(text)
+
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(parse_amount(text)) for text in "xy"]
+        tasks.append(asyncio.create_task(context.sleep("rest", DAY)))
+        done, pending = await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in pending:
+            task.cancel()
+        with suppress(ValueError):
+            for task in done if reads_results else ():
+                task.result()
+        return "invalid" if pending else "valid"
+
+    core = FakeCore(parse_amounts)
+    core.deliver()
+    assert core.get_output() == "invalid"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-python-handled-failure-pauses.md")
+def test_known_issue_bug_in_a_task_pauses_after_first_exception() -> None:
     async def collect_payments(context: Context) -> None:
         tasks = [asyncio.create_task(post_payment(context)), asyncio.create_task(context.sleep("rest", DAY))]
         await asyncio.wait(tasks, return_when=asyncio.FIRST_EXCEPTION)

@@ -61,13 +61,9 @@ class _Task(asyncio.Task[Any]):
         return self.ordinal
 
     def exception(self) -> BaseException | None:
-        caller = sys._getframe(1)
-        # `wait` only tests whether there is one, which must not count as its retrieval.
-        if self._log_traceback and caller.f_globals is _TASKS_GLOBALS and caller.f_code.co_name == "_on_completion":
-            return self._exception
         error = super().exception()
         # `gather` and `shield` retrieve it only to pass it on to their own future.
-        if error is not None and caller.f_globals is _TASKS_GLOBALS:
+        if error is not None and (caller := sys._getframe(1)).f_globals is _TASKS_GLOBALS:
             outer = caller.f_locals.get("outer")
             if outer is not None and isinstance(loop := self.get_loop(), WorkflowLoop):
                 loop.watch_future(outer)

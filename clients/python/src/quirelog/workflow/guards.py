@@ -4,13 +4,11 @@ import asyncio
 import sys
 import time
 import traceback
-from collections.abc import Callable
-from functools import cache
+from functools import cache, wraps
 from typing import Any
 
-from .earlier_references import replace_earlier_references
 from .event_loop import WorkflowLoop
-from .system_clock import find_wrapper, wrap_system_clock
+from .system_clock import wrap_system_clock
 
 _SOCKET_DESCRIPTION = "workflow code cannot use a socket; do that in `context.run`"
 _PROCESS_DESCRIPTION = "workflow code cannot start a process; do that in `context.run`"
@@ -37,25 +35,17 @@ def _check_event(event: str, arguments: tuple[Any, ...]) -> None:
         loop.raise_defect(_DESCRIPTION_BY_EVENT[event])
 
 
-class _GuardedSleep:
-    """`time.sleep` has an audit event only from Python 3.13 on."""
-
-    def __init__(self, sleep: Callable[[float], None]) -> None:
-        self.__wrapped__, self.__name__, self.__module__ = sleep, "sleep", "time"
-
-    def __reduce__(self) -> str:
-        return self.__name__
-
-    def __call__(self, duration_s: float, /) -> None:
-        _check_event("time.sleep", ())
-        self.__wrapped__(duration_s)
-
-
 @cache
 def install_guards() -> None:
     """They last for the rest of the process, and affect no other code."""
     sys.addaudithook(_check_event)
     wrap_system_clock()
     if sys.version_info < (3, 13):
-        time.sleep = _GuardedSleep(time.sleep)  # type: ignore[assignment]
-    replace_earlier_references(find_wrapper)
+        original_sleep = time.sleep
+
+        @wraps(original_sleep)
+        def sleep_with_event(duration_s: float, /) -> None:
+            _check_event("time.sleep", ())
+            original_sleep(duration_s)
+
+        time.sleep = sleep_with_event  # type: ignore[assignment]

@@ -6,7 +6,6 @@ import gc
 import time
 from collections.abc import Callable
 from datetime import UTC, date, datetime, tzinfo
-from types import BuiltinFunctionType
 from typing import Any
 
 from .event_loop import WorkflowLoop
@@ -63,17 +62,6 @@ def _wrap_class_method(owner: type, name: str, convert_s: Callable[..., date]) -
 
 def _create_datetime(cls: type[datetime], time_s: float, tz: tzinfo | None = None) -> datetime:
     return cls.fromtimestamp(time_s, tz)
-
-
-def find_wrapper(function: BuiltinFunctionType) -> Any:
-    """Returns what has replaced `function` in the module `time` or in a class of dates, or None."""
-    owner, name = function.__self__, function.__name__
-    if owner is time:
-        wrapper = getattr(time, name, None)
-        return wrapper if type(wrapper).__module__.startswith(f"{__package__}.") else None
-    if name in ("now", "utcnow", "today") and isinstance(owner, type) and issubclass(owner, date):
-        return vars(date if name == "today" else datetime)[name].__get__(None, owner)
-    return None
 
 
 def wrap_system_clock() -> None:
