@@ -20,3 +20,6 @@ If a later Drizzle, or a wrapper of the driver, creates a promise inside that ch
 
 **Cost.** A concurrent write outside the failed transaction is refused too if it arrives during the rollback. So is a later write through `orm` by code that the failed callback has started, which the driver cannot tell from one through the transaction.
 Each `orm.transaction` takes one more turn of the event loop, and the first one enables an `AsyncLocalStorage` in the process. Neither was timed.
+
+**Breaking change.** A model tester showed that a correct write is refused too if the callback itself registers it, as in `audit = posting.catch(() => orm.insert(...))`. It has the same async context as a late branch.
+The refusal stays, since half a transfer is worse than a pause. `late-branches.ts` has this case.

@@ -24,3 +24,8 @@ A parameter of raw SQL has no column. As text, a `Decimal` would exceed every nu
 The expected failure is `test_known_issue_raw_decimal_keeps_its_scale_in_a_text_column`.
 
 SQLAlchemy's `Numeric` is a float, as in its SQLite dialect and as the manual says. To refuse a value that loses digits would stop programs that store a quotient there.
+
+A second reader proposed two fixes, both untried:
+
+- Bind a raw `Decimal` as text where its placeholder is a whole stored value (`VALUES (?)`, `SET column = ?`), and as a float elsewhere. A numeric column's affinity converts the text. It needs a tokenizer, and a column without a type would store text.
+- Round a `Numeric` to its column's `scale`, as PostgreSQL does, and refuse only what still has over 15 digits. One without a scale stays a float.

@@ -26,3 +26,6 @@ Tried: a pause whenever a branch starts no step after its marker. That pauses th
 a marker at the end of each branch (`released_workflow_finishes_if_its_branches_end_at_an_unrecorded_marker`), with the advice to cancel it. It would still miss a lock that is held across the steps, which then never overlap.
 
 Nor does the check cover a workflow that returns to acb5a70 after this release has written that row. That has no test, because it takes the released binary.
+
+**A trade-off, not a limit** (from a second reader). The order cannot be recovered from a journal of 0.2.0 or earlier. But the rejected pauses, here and for [streams](bug-released-stream-replays-in-another-order.md) and [shared steps](bug-poll-count-swaps-steps.md),
+would turn a silent double posting into a pause that names the workflow, at the cost of pausing some correct ones. Shipping them for such journals only is untried.

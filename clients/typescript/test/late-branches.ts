@@ -8,7 +8,7 @@ import { createDrizzleDriver, type StatementRunner } from "../src/index.js";
 const accounts = sqliteTable("account", { id: integer().primaryKey(), cents: integer().notNull() });
 
 /** Only the read of the late branches succeeds. */
-export const LATE_BRANCH_STATUSES = ["rejected", "rejected", "rejected", "rejected", "fulfilled"];
+export const LATE_BRANCH_STATUSES = ["rejected", "rejected", "rejected", "rejected", "rejected", "fulfilled"];
 
 function createGate(): { opening: Promise<void>; open: () => void } {
   let open = () => {};
@@ -23,9 +23,11 @@ export function postWithLateBranches(db: StatementRunner, isNested: boolean): Pr
   const postOrReject = async (orm: Pick<SqliteRemoteDatabase, "transaction" | "insert">) => {
     const [start, end] = [createGate(), createGate()];
     let lateBranches: Promise<unknown>[] = [];
-    const posting = orm.transaction(async (transaction) => {
+    const posting: Promise<void> = orm.transaction(async (transaction) => {
       start.open();
       lateBranches = [
+        // A handler of the failure is a branch too, if the callback registers it.
+        posting.catch(() => orm.insert(accounts).values({ cents: 499 })),
         end.opening.then(() => transaction.insert(accounts).values({ cents: 500 })),
         end.opening.then(() => new Promise(setImmediate)).then(() => db.execute("UPDATE account SET cents = 501")),
         end.opening.then(() => db.deferStatement("UPDATE account SET cents = 502")),
