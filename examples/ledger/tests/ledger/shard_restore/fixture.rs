@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::process::Output;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Result, ensure};
 use quirelog_client::{ReleaseChoices, Session, Statement, TargetState};
-use quirelog_testkit::{FaultSettings, TestCluster, wait_until};
+use quirelog_testkit::{FaultSettings, Role, TestCluster, wait_until};
 use serde_json::{Value, json};
 
 use crate::cluster::*;
@@ -20,6 +21,7 @@ pub struct Fixture {
     pub lost: Vec<Session>,
     pub healthy: Vec<Session>,
     next_ledger_index: usize,
+    is_backup_stopped: AtomicBool,
 }
 
 impl Fixture {
@@ -50,8 +52,15 @@ impl Fixture {
         let lost_nodes = lost_group.unwrap().voters.clone();
         let lost_shards = shards.iter().filter(|group| group.voters == lost_nodes).filter_map(|group| group.shard);
         let lost_shards = lost_shards.collect();
-        let mut fixture =
-            Self { cluster, lost_shards, lost_nodes, lost: Vec::new(), healthy: Vec::new(), next_ledger_index: 0 };
+        let mut fixture = Self {
+            cluster,
+            lost_shards,
+            lost_nodes,
+            lost: Vec::new(),
+            healthy: Vec::new(),
+            next_ledger_index: 0,
+            is_backup_stopped: AtomicBool::new(false),
+        };
         for _ in 0..ledger_count {
             let (lost, healthy) = (fixture.open_ledger(true).await?, fixture.open_ledger(false).await?);
             fixture.lost.push(lost);
@@ -84,15 +93,35 @@ impl Fixture {
     pub async fn stop_backup(&self) -> Result<()> {
         self.cluster.wait_for_backup().await;
         self.cluster.get_bulk_probe()?.set_faults(FaultSettings { outage: true, ..FaultSettings::default() }).await?;
-        // The upload that is being repeated succeeds after the outage, so it must precede those steps.
+        self.is_backup_stopped.store(true, Ordering::Relaxed);
         let is_stalled =
             async || (self.cluster.get_backup_status().await.ok()?["age_ms"].as_u64()? > 2_000).then_some(());
         wait_until("the uploads have stalled", is_stalled).await;
         Ok(())
     }
 
-    /// Kills `lost_nodes`, and moves the data directory of each to the same path with the extension `old`.
+    /// After `stop_backup`, it ends the outage only once no upload has the lost steps.
     pub async fn lose_nodes(&mut self) -> Result<()> {
+        self.kill_lost_nodes()?;
+        // An archiver reads the queue again after each failure, so only a failure after the kill ends its uploads.
+        if self.is_backup_stopped.load(Ordering::Relaxed) {
+            for &shard in &self.lost_shards {
+                let count_at_kill = self.count_archiver_failures(shard)?;
+                let has_failed = async || (self.count_archiver_failures(shard).ok()? > count_at_kill).then_some(());
+                wait_until("the archiver has failed since the kill", has_failed).await;
+            }
+        }
+        self.end_outage().await
+    }
+
+    fn count_archiver_failures(&self, shard: u16) -> Result<usize> {
+        let message = format!(r#""cannot archive the shard","shard":"{shard}""#);
+        let servers = self.cluster.list_nodes(Role::Server).into_iter();
+        servers.map(|server| Ok(std::fs::read_to_string(server.log_file)?.matches(&message).count())).sum()
+    }
+
+    /// Also moves the data directory of each to the same path with the extension `old`.
+    pub fn kill_lost_nodes(&mut self) -> Result<()> {
         self.lost_nodes.iter().try_for_each(|name| self.cluster.kill_node(name))?;
         for name in &self.lost_nodes {
             let directory = self.cluster.find_node(name)?.data_dir.clone().unwrap();
@@ -101,6 +130,11 @@ impl Fixture {
             }
             std::fs::rename(&directory, directory.with_extension("old"))?;
         }
+        Ok(())
+    }
+
+    pub async fn end_outage(&self) -> Result<()> {
+        self.is_backup_stopped.store(false, Ordering::Relaxed);
         self.cluster.get_bulk_probe()?.set_faults(FaultSettings::default()).await
     }
 

@@ -69,7 +69,8 @@ async fn other_shards_keep_every_step_and_each_transfer_is_complete_or_reported(
         wait_for_steps(0).await;
         // It wakes in the restored shard, with open sessions and messages of the lost one.
         fixture.cluster.signal_node("server-1", Signal::STOP)?;
-        fixture.lose_nodes().await?;
+        fixture.kill_lost_nodes()?;
+        fixture.end_outage().await?;
         let last_lost_counts = count_steps();
         wait_for_steps(LEDGERS_PER_SIDE).await;
         fixture.replace_nodes().await?;
