@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/serverless";
 import Database from "libsql";
-import { type Ledger, startFixture } from "./fixture.ts";
+import { assertKnownIssue, type Ledger, startFixture } from "./fixture.ts";
 
 const { cluster, balancerUrl, openLedger, callApi, queryRows } = await startFixture();
 
@@ -235,12 +235,12 @@ test("a URL without its last slash or segment reaches no ledger", async () => {
   assert.equal((await client.execute("SELECT * FROM account")).rows.length, 1);
 });
 
-/** See `journal/bug-libsql-url-reaches-shorter-id.md`. It asserts the wrong result, so a fix must invert it. */
+/** See `journal/bug-libsql-url-reaches-shorter-id.md`. */
 test("known_issue_url_without_its_last_slash_reaches_no_ledger_if_the_id_ends_with_db", async () => {
   const { session } = await createLedger();
   const url = `${balancerUrl}/libsql/${encodeURIComponent(`${session}/db`)}/db`;
   await createClient({ url }).execute(insertAccount("a"));
-  assert.deepEqual(await queryRows(session, "SELECT count(*) FROM account"), [[2]]);
+  assertKnownIssue(await queryRows(session, "SELECT count(*) FROM account"), [[1]], [[2]]);
 });
 
 test("a session id may have slashes and other reserved characters", async () => {

@@ -1,5 +1,6 @@
 /** A local cluster behind a load balancer that sends each request to the next serving process. */
 
+import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import { createServer, request } from "node:http";
@@ -64,4 +65,10 @@ export async function startFixture(...options: string[]): Promise<Fixture> {
       return results[0].rows;
     },
   };
+}
+
+/** An expected failure. It passes while `result` is `knownResult`, and fails for any other value, including `expectedResult`. */
+export function assertKnownIssue(result: unknown, expectedResult: unknown, knownResult: unknown): void {
+  assert.notDeepEqual(result, expectedResult, "the issue is fixed, so make this an ordinary test");
+  assert.deepEqual(result, knownResult);
 }

@@ -1,4 +1,4 @@
-/** Each test asserts the wrong result, so a fix must invert it. */
+/** Expected failures, for the entries of docs/known-issues.md. */
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -8,7 +8,7 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
-import { type Ledger, startFixture } from "./fixture.ts";
+import { assertKnownIssue, type Ledger, startFixture } from "./fixture.ts";
 
 const { cluster, openLedger, queryRows } = await startFixture();
 
@@ -44,7 +44,7 @@ test("known_issue_native_client_commits_a_write_after_a_lost_rollback", async (c
     console.log(JSON.stringify(insertAccount(2).changes));`;
   const { stdout } = await promisify(execFile)(process.execPath, ["--input-type=commonjs", "--eval", program, url]);
   assert.equal(JSON.parse(stdout), 1);
-  assert.deepEqual(await queryRows(session, "SELECT id FROM account"), []);
+  assertKnownIssue(await queryRows(session, "SELECT id FROM account"), [[2]], []);
 });
 
 /** See `journal/bug-libsql-foreign-keys-pragma-does-not-last.md`. */
@@ -53,5 +53,5 @@ test("known_issue_foreign_keys_stay_off_after_their_script", async () => {
   await client.executeMultiple("INSERT INTO account VALUES (1); INSERT INTO posting VALUES (1)");
   await client.executeMultiple("PRAGMA foreign_keys = OFF; INSERT INTO account VALUES (2)");
   await client.batch(["REPLACE INTO account VALUES (1)"]);
-  assert.deepEqual(await queryRows(session, "SELECT account FROM posting"), []);
+  assertKnownIssue(await queryRows(session, "SELECT account FROM posting"), [[1]], []);
 });

@@ -472,7 +472,7 @@ def test_turns_among_many_attempts_do_not_read_their_variables_again(monkeypatch
     assert read_counts["members"] <= 30 * attempt_count
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bug-typescript-closures-are-unchecked.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-typescript-closures-are-unchecked.md")
 def test_known_issue_attempt_that_changes_a_lock_pauses() -> None:
     async def main(context: Context) -> bool:
         lock = threading.Lock()

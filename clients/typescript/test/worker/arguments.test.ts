@@ -5,6 +5,7 @@ import { test } from "node:test";
 
 import { type Context, markService, type StatementRunner } from "../../src/index.js";
 import { runWorkflow } from "./engine.js";
+import { assertKnownIssue } from "./known-issue.js";
 
 class Invoice {
   constructor(readonly lines: number[]) {}
@@ -16,11 +17,7 @@ function insertLines(db: StatementRunner, batch: number[] | Invoice): void {
   }
 }
 
-/** For journal/bug-typescript-arguments-change-before-step.md. It fails once `actual` equals `expected`. */
-function assertKnownMismatch(actual: unknown, expected: unknown): void {
-  assert.throws(() => assert.deepEqual(actual, expected), assert.AssertionError);
-}
-
+// See journal/bug-typescript-arguments-change-before-step.md.
 for (const [description, wrap] of [
   ["array", (lines: number[]) => lines],
   ["class instance", (lines: number[]) => new Invoice(lines)],
@@ -35,7 +32,7 @@ for (const [description, wrap] of [
       });
       await Promise.all(steps);
     });
-    assertKnownMismatch(balances, [100, 1, 2, 3, 4, 5, 6]);
+    assertKnownIssue(balances, [100, 1, 2, 3, 4, 5, 6], [100, 5, 6, 5, 6, 5, 6]);
   });
 }
 
@@ -46,7 +43,7 @@ test("known_issue_changed_argument: a short run commits what its argument held a
     lines.length = 0;
     await step;
   });
-  assertKnownMismatch(balances, [100, 1, 2]);
+  assertKnownIssue(balances, [100, 1, 2], [100]);
 });
 
 test("amounts may join an argument until its step runs", async (test) => {

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { type Context, markService, type StatementRunner } from "../../src/index.js";
 import { Cart, CHANGES } from "./changes.js";
 import { createApp, runWorkflow, startEngine } from "./engine.js";
+import { assertKnownIssue } from "./known-issue.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
 const INSERT_SQL = "INSERT INTO account (cents) VALUES (?)";
@@ -281,8 +282,8 @@ test("an arrow function may use this only in an object that exists outside the r
   assert.deepEqual(await serviceDriver.runAttempt("run charge"), ["7"]);
 });
 
-/** It asserts the wrong result of an entry in docs/known-issues.md, so it fails once that is fixed. */
-test("known_issue_hidden_change: a replay lacks what an attempt changed in an event emitter", async (test) => {
+/** See journal/bug-typescript-closures-are-unchecked.md. Without a replay the output would be 5. */
+test("known_issue_hidden_change: an attempt that changes an event emitter pauses", async (test) => {
   const app = createApp(async (context) => {
     const cart = Object.assign(new EventEmitter(), { lines: [5, 7] });
     await context.run("charge", () => cart.lines.pop());
@@ -290,7 +291,8 @@ test("known_issue_hidden_change: a replay lacks what an attempt changed in an ev
   });
   const engine = await startEngine(test, app);
   await engine.setEviction(true);
-  assert.equal((await engine.startWorkflow("ledger", "main", "main")).output, 7);
+  const { status, output } = await engine.startWorkflow("ledger", "main", "main");
+  assertKnownIssue(status === "completed" ? output : status, "paused", 7);
 });
 
 const HIDDEN_VALUES: Record<string, (value: number) => () => unknown> = {
@@ -310,12 +312,12 @@ const HIDDEN_VALUES: Record<string, (value: number) => () => unknown> = {
 
 for (const [name, createFunction] of Object.entries(HIDDEN_VALUES)) {
   /** The same known issue. */
-  test(`known_issue_hidden_value: a replay accepts another value in ${name}`, async () => {
+  test(`known_issue_hidden_value: a replay notices another value in ${name}`, async () => {
     const readHash = async (value: number) => {
       const driver = new RunDriver((context) => context.run<unknown>("charge", createFunction(value)));
       const [command] = await driver.activate({ type: "start" });
       return command?.type === "start" ? command.argument_hash : assert.fail(JSON.stringify(command));
     };
-    assert.equal(await readHash(5), await readHash(7));
+    assertKnownIssue(new Set([await readHash(5), await readHash(7)]).size, 2, 1);
   });
 }

@@ -6,6 +6,7 @@ import { test } from "node:test";
 import type { Context } from "../../src/index.js";
 import type { Command, Job, StepId } from "../../src/worker/protocol.js";
 import { createApp, startEngine } from "./engine.js";
+import { assertKnownIssue } from "./known-issue.js";
 import { Random } from "./random.js";
 import { assertPause, RunDriver } from "./run-driver.js";
 
@@ -71,18 +72,13 @@ const RACES: Record<string, Race> = {
     context.race(promises.map((promise) => async () => await promise)),
 };
 
-/** Passes while `getResult` returns `knownResult`, and fails for any other value, including `expectedResult`. */
 function testKnownIssue(
   name: string,
   expectedResult: unknown,
   knownResult: unknown,
   getResult: () => Promise<unknown>,
 ) {
-  test(`known_issue_${name}`, async () => {
-    const result = await getResult();
-    assert.notDeepEqual(result, expectedResult, "the issue is fixed, so make this an ordinary test");
-    assert.deepEqual(result, knownResult);
-  });
+  test(`known_issue_${name}`, async () => assertKnownIssue(await getResult(), expectedResult, knownResult));
 }
 
 for (const [name, race] of Object.entries({ ...CUSTOM_RACES, "Promise.race after catch": raceAfterCatch })) {
