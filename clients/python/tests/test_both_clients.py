@@ -474,13 +474,12 @@ def test_search_continues_after_an_unreadable_session_and_fails_at_the_end(
     assert sessions == ["b"]
 
 
-def test_purge_is_sent_once_to_a_cluster_that_has_not_finished_its_upgrade(
-    connect: Callable[..., Any], resolve: Resolve
-) -> None:
+def test_every_attempt_of_a_purge_has_the_sequence(connect: Callable[..., Any], resolve: Resolve) -> None:
     with serve_fixed_reply(b"HTTP/1.1 504 Gateway Timeout\r\n\r\n") as (url, requests):
         session = connect(url, retry_timeout_s=2).get_session("a")
         assert get_error(resolve, session.purge)[1] == "unknown"
-    assert len(requests) == 1
+    assert len(requests) > 1
+    assert all(b"quirelog-bound-sequence: 0" in request for request in requests)
 
 
 @pytest.mark.parametrize(

@@ -15,9 +15,6 @@ class ClusterIdentity:
         # Empty, or the header with its value. Unlike an assignment, `setdefault` lets only the first thread win.
         self._headers: dict[str, bytes] = {}
 
-    def is_known(self) -> bool:
-        return bool(self._headers)
-
     def add_header(self, request: Request) -> Request:
         """A process of another cluster refuses the result."""
         return replace(request, headers=request.headers | self._headers) if self._headers else request

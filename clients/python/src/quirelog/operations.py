@@ -62,8 +62,6 @@ class Operation(Generic[T]):
     reads_sequence: bool = False
     # A change of the cluster, which allocates a sequence first so that a late copy cannot undo a later change.
     is_cluster_change: bool = False
-    # A process of the previous release ignores the sequence of a purge, and so would not refuse a late copy.
-    is_purge: bool = False
     # Identifies the attempts of one call: a refused signal's key may be used again, and a snapshot has none.
     request_id: str | None = None
     # The start of the first run of its transaction, which keeps its position in the throttle when it runs again.

@@ -23,8 +23,8 @@ BOUND_SEQUENCE_HEADER = "quirelog-bound-sequence"
 CHANGE_SEQUENCE_HEADER = "quirelog-change-sequence"
 
 
-def decode_sequence(response: Response) -> int | None:
-    sequence: int | None = response.parse_json()["sequence"]
+def decode_sequence(response: Response) -> int:
+    sequence: int = response.parse_json()["sequence"]
     return sequence
 
 
@@ -84,8 +84,8 @@ class Call:
         # All attempts of a write carry one sequence, so that none runs in a session that was deleted after another.
         is_write = operation.method != "GET" and operation.needs_sequence
         self._bound_id = (operation.target_id or session_id) if is_write else None
-        # The transport runs it before the first attempt, and passes the result to `finish_lookup`.
-        self.lookup: Operation[int | None] | None = None
+        # The transport runs it before the first attempt, and passes the result to `set_sequence`.
+        self.lookup: Operation[int] | None = None
         if operation.is_cluster_change:
             self.lookup = Operation("POST", "/v1/cluster/sequence", decode_sequence)
         elif self._bound_id is not None and operation.reads_sequence:
@@ -102,7 +102,6 @@ class Call:
             BOUND_SEQUENCE_HEADER in headers and operation.is_idempotent and policy.retry_timeout_s > 0
         )
         self._is_idempotent = operation.is_idempotent
-        self._is_purge = operation.is_purge
         self.session_id = session_id
         started_at = time.monotonic()
         self.deadline = started_at + wait_s + retry_timeout_s
@@ -115,28 +114,14 @@ class Call:
         self._key = key
         self._backoff = Backoff(INITIAL_BACKOFF_S, MAX_BACKOFF_S)
 
-    def finish_lookup(self, sequence: int | None, is_cluster_upgraded: bool) -> None:
-        self._is_idempotent &= is_cluster_upgraded or not self._is_purge
-        self.set_sequence(sequence)
-
-    def set_sequence(self, sequence: int | None) -> None:
-        """A cluster that has not finished its upgrade may have none, and then could not refuse a late copy."""
-        if sequence is None:
-            self._is_idempotent = False
-        else:
-            self.request.headers[BOUND_SEQUENCE_HEADER if self._bound_id else CHANGE_SEQUENCE_HEADER] = b"%d" % sequence
+    def set_sequence(self, sequence: int) -> None:
+        self.request.headers[BOUND_SEQUENCE_HEADER if self._bound_id else CHANGE_SEQUENCE_HEADER] = b"%d" % sequence
 
     def raise_sequence(self, sequences: ShardSequences) -> None:
         """Call before the first attempt."""
         if self.needs_recent_sequence and self._bound_id is not None:
             cached_sequence = int(self.request.headers[BOUND_SEQUENCE_HEADER])
             self.set_sequence(max(cached_sequence, sequences.get_sequence(compute_slot(self._bound_id))))
-
-    def handle_lookup_error(self, error: QuirelogError) -> None:
-        if error.code != "not_found":
-            error.outcome = "not_committed"
-            raise error
-        self.set_sequence(None)
 
     def try_start_copy(self) -> bool:
         """Returns whether another attempt may run beside a stalled one. Two downloads would both replace the file."""

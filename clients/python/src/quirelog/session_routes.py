@@ -111,7 +111,7 @@ class SessionRoutes:
     @declare_operation
     def purge(self) -> Operation[None]:
         """Starts to erase the deleted session from the backup."""
-        return Operation("POST", f"{self._path}/purge", ignore_reply, reads_sequence=True, is_purge=True)
+        return Operation("POST", f"{self._path}/purge", ignore_reply, reads_sequence=True)
 
     @declare_operation
     def import_database(

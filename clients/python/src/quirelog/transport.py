@@ -38,9 +38,10 @@ class Transport(BaseTransport):
         session_id = call.session_id
         if call.lookup:
             try:
-                call.finish_lookup(self.run_operation(None, call.lookup), self._cluster.is_known())
+                call.set_sequence(self.run_operation(None, call.lookup))
             except QuirelogError as error:
-                call.handle_lookup_error(error)
+                error.outcome = "not_committed"
+                raise
         endpoint = self._router.choose_endpoint(session_id)
         if fetch_request := self._start_sequence_fetch_if_due(call):
             for source in self._iterate_sequence_sources(endpoint):

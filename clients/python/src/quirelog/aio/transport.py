@@ -33,9 +33,10 @@ class AsyncTransport(BaseTransport):
         call = Call(self.policy, session_id, operation)
         if call.lookup:
             try:
-                call.finish_lookup(await self.run_operation(None, call.lookup), self._cluster.is_known())
+                call.set_sequence(await self.run_operation(None, call.lookup))
             except QuirelogError as error:
-                call.handle_lookup_error(error)
+                error.outcome = "not_committed"
+                raise
         endpoint = self._router.choose_endpoint(session_id)
         if call.needs_recent_sequence:
             await self._refresh_sequences_if_due(call, endpoint)
