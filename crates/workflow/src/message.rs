@@ -217,11 +217,6 @@ impl Message {
         )
     }
 
-    /// Whether this is a call whose deadline has passed at `now_ms`, which must not be sent.
-    pub fn is_expired_call(&self, now_ms: u64) -> bool {
-        matches!(self, Self::Start { caller: Some(Caller { deadline_ms: Some(deadline_ms), .. }), .. } if *deadline_ms <= now_ms)
-    }
-
     pub fn is_unresolved(&self) -> bool {
         self.get_binding() == Some(Binding::Unresolved)
     }
