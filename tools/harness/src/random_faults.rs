@@ -50,7 +50,7 @@ const FAULTS: [Fault; 16] = [
 /// Longer than a serving process retries, so that it must answer `not_committed` or `unknown` itself.
 const LONG_FAULT_DURATION: Duration = Duration::from_secs(13);
 const HOT_BUDGET_BYTES: u64 = 1 << 30;
-const FULL_HOT_BUDGET_BYTES: u64 = 2 << 20;
+pub(crate) const FULL_HOT_BUDGET_BYTES: u64 = 2 << 20;
 
 pub async fn run_random_faults(
     workload: &WorkloadOptions,

@@ -7,7 +7,8 @@ use serde_json::json;
 use super::{Ledger, build_request, build_sql_request};
 use crate::history::{Interval, Observation, Read, get_time_us};
 use crate::ledger::Probe;
-use crate::report::Rule;
+use crate::random_faults::FULL_HOT_BUDGET_BYTES;
+use crate::report::{Report, Rule};
 use crate::servers::{Failure, Route};
 
 const SNAPSHOT_TTL_MS: u64 = 60_000;
@@ -18,17 +19,28 @@ pub struct OpenSnapshot {
     read: Read,
 }
 
+/// The limit on snapshots is a share of the hot budget. Shards learn of a new budget late, so the limit that the refusal
+/// states shows which budget applied, and the time of the request does not.
+fn is_caused_by_lowered_budget(refusal: &Failure, report: &Report) -> bool {
+    let parse_limit_bytes = || refusal.detail.split_once("limit of ")?.1.split_once(" bytes")?.0.parse::<u64>().ok();
+    report.get_count("faults.FillHotTier") > 0
+        && parse_limit_bytes().is_some_and(|limit_bytes| limit_bytes < FULL_HOT_BUDGET_BYTES)
+}
+
 impl Ledger<'_> {
     pub async fn create_snapshot(&self, route: Route) -> Option<OpenSnapshot> {
         let request = build_request(Method::POST, &self.id, "/snapshots").with_body(json!({"ttl_ms": SNAPSHOT_TTL_MS}));
         let start_us = get_time_us();
-        // The limit on snapshots is a share of the hot budget, which a fault lowers for a while. A lasting refusal violates liveness.
-        let attempt = async || {
-            let result = self.servers.call_once(route, &request, &[SNAPSHOT_LIMIT_CODE]).await;
-            result.map_err(|failure| Failure {
-                is_retryable: failure.is_retryable || failure.code == SNAPSHOT_LIMIT_CODE,
-                ..failure
-            })
+        let attempt = async || match self.servers.call_once(route, &request, &[SNAPSHOT_LIMIT_CODE]).await {
+            Err(failure) if failure.code == SNAPSHOT_LIMIT_CODE => {
+                let is_retryable = is_caused_by_lowered_budget(&failure, self.servers.report);
+                if !is_retryable {
+                    let detail = format!("POST {}: {}", request.path, failure.detail);
+                    self.servers.report.add_violation(Rule::UnexpectedError, detail);
+                }
+                Err(Failure { is_retryable, ..failure })
+            }
+            result => result,
         };
         let Snapshot { snapshot_id, lsn, .. } = self.servers.retry(&request.path, attempt).await?;
         let interval = Interval::end_now(start_us);

@@ -17,11 +17,11 @@ use serde_json::{Value, json};
 async fn find_broken_rules(status: StatusCode, body: Value) -> Vec<Rule> {
     let router =
         Router::new().route("/v1/sessions/{id}/verify", post(move || std::future::ready((status, Json(body)))));
-    run_operation(router, async |ledger| _ = ledger.verify(Route::Only(0)).await).await
+    run_operation(router, async |ledger, _| _ = ledger.verify(Route::Only(0)).await).await
 }
 
 /// Returns the rules that `operation` breaks on a server that has `router` and acknowledges every step.
-async fn run_operation(router: Router, operation: impl AsyncFnOnce(Ledger)) -> Vec<Rule> {
+async fn run_operation(router: Router, operation: impl AsyncFnOnce(Ledger, &Report)) -> Vec<Rule> {
     let router =
         router.route("/v1/sessions/{id}/transactions", post(async |_: String| Json(json!({"lsn": 1, "results": []}))));
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -31,7 +31,7 @@ async fn run_operation(router: Router, operation: impl AsyncFnOnce(Ledger)) -> V
     let report = Report::default();
     let options = ClientOptions { retry_timeout: Duration::from_secs(3), ..ClientOptions::default() };
     let servers = Servers::new(&urls, options, &report).unwrap();
-    operation(Ledger::create(&servers, 1).await.unwrap()).await;
+    operation(Ledger::create(&servers, 1).await.unwrap(), &report).await;
     report.list_broken_rules()
 }
 
@@ -55,21 +55,30 @@ async fn retryable_error_that_never_ends_fails() {
 }
 
 #[tokio::test]
-async fn refused_snapshot_fails_only_if_the_refusal_lasts() {
-    for (refusal_count, expected_rules) in [(1, vec![]), (u64::MAX, vec![Rule::Liveness])] {
+async fn refused_snapshot_fails_unless_a_fault_has_lowered_its_limit_for_a_while() {
+    for (fault_count, limit_bytes, refusal_count, expected_rules) in [
+        (1, 83_886, 1, vec![]),
+        (1, 83_886, u64::MAX, vec![Rule::Liveness]),
+        (1, 42_949_672, 1, vec![Rule::UnexpectedError]),
+        (0, 83_886, 1, vec![Rule::UnexpectedError]),
+    ] {
         let attempt_count = Arc::new(AtomicU64::new(0));
         let create_snapshot = async move |_: String| {
             if attempt_count.fetch_add(1, Ordering::Relaxed) < refusal_count {
+                let detail = format!("the snapshots exceed their limit of {limit_bytes} bytes");
                 (
                     StatusCode::PAYLOAD_TOO_LARGE,
-                    Json(json!({"code": "limit_exceeded", "detail": "", "retryable": false})),
+                    Json(json!({"code": "limit_exceeded", "detail": detail, "retryable": false})),
                 )
             } else {
                 (StatusCode::OK, Json(json!({"snapshot_id": "1", "lsn": 1})))
             }
         };
         let router = Router::new().route("/v1/sessions/{id}/snapshots", post(create_snapshot));
-        let broken_rules = run_operation(router, async |ledger| _ = ledger.create_snapshot(Route::Only(0)).await).await;
-        assert_eq!(broken_rules, expected_rules);
+        let operation = async |ledger: Ledger, report: &Report| {
+            report.add_count("faults.FillHotTier", fault_count);
+            ledger.create_snapshot(Route::Only(0)).await;
+        };
+        assert_eq!(run_operation(router, operation).await, expected_rules);
     }
 }
