@@ -132,6 +132,10 @@ pub enum Defect {
     NoCutOrder,
     /// The loser of a race takes its signal although the code only holds it.
     HeldStepStaysActive,
+    /// The timer that has lost a race expires although the code only holds it.
+    HeldTimerStaysActive,
+    /// The attempt that has lost a race is not suspended although the code only holds it.
+    HeldAttemptStaysActive,
     /// Steps of one name in two branches get the same idempotency key.
     KeyIgnoresBranch,
     /// A version marker that a workflow has already passed returns its current version.

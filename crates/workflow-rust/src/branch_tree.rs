@@ -292,8 +292,7 @@ impl BranchTree {
             node.is_suspended = is_suspended;
             match &node.content {
                 NodeContent::Step(_) if self.is_version_1 => {}
-                NodeContent::Step(step)
-                    if has_defect(Defect::HeldStepStaysActive) && step.kind == EntryKind::Signal => {}
+                NodeContent::Step(step) if has_suspension_defect(step.kind) => {}
                 NodeContent::Step(_) => self.changed_steps.push(id),
                 NodeContent::Combinator { branches, .. } => {
                     remaining_ids.extend(branches.iter().filter_map(|branch| self.branches.get(branch)?.awaited_node))
@@ -332,5 +331,14 @@ impl BranchTree {
             Some(NodeContent::Combinator { name, .. }) => format!("a `{name}`"),
             None => "a step".into(),
         }
+    }
+}
+
+fn has_suspension_defect(kind: EntryKind) -> bool {
+    match kind {
+        EntryKind::Signal => has_defect(Defect::HeldStepStaysActive),
+        EntryKind::Sleep => has_defect(Defect::HeldTimerStaysActive),
+        EntryKind::Run => has_defect(Defect::HeldAttemptStaysActive),
+        _ => false,
     }
 }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt, stream};
 use quirelog::testing::{TestEngine, TestRequest};
 use quirelog::workflow::{Status, Winner, join, join_all, map_concurrent, race, try_join_all};
 use quirelog::{App, Context, Error};
-use quirelog_faults::{Switch, set_thread_switch};
+use quirelog_faults::{Defect, Switch, set_thread_defect, set_thread_switch};
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -177,6 +177,18 @@ async fn held_loser_of_a_race_with_a_send_leaves_its_signal_for_the_next_run() {
 
 #[tokio::test]
 async fn timely_signal_wins_against_a_held_deadline_beside_a_send() -> Result<()> {
+    assert!(does_signal_win_against_held_deadline().await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn held_timer_that_stays_active_is_found() -> Result<()> {
+    set_thread_defect(Some(Defect::HeldTimerStaysActive));
+    assert!(!does_signal_win_against_held_deadline().await?);
+    Ok(())
+}
+
+async fn does_signal_win_against_held_deadline() -> Result<bool> {
     async fn wait_beside_send(context: Context, (): ()) -> quirelog::Result<bool> {
         let mut deadline = pin!(context.sleep("deadline", 2 * DAY));
         race(&mut deadline, context.sleep("first", DAY)).await;
@@ -191,8 +203,7 @@ async fn timely_signal_wins_against_a_held_deadline_beside_a_send() -> Result<()
     engine.advance_clock(DAY + DAY / 2).await?;
     engine.send_signal(SESSION, ID, "stop", &()).await?;
     engine.advance_clock(5 * DAY).await?;
-    assert!(engine.get_output::<bool>(SESSION, ID).await?);
-    Ok(())
+    engine.get_output(SESSION, ID).await
 }
 
 #[tokio::test]

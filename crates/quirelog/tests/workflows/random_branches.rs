@@ -542,15 +542,24 @@ async fn planted_defects_are_found() {
         (Defect::MessagePrecedesDueWait, "was due"),
         (Defect::RandomBranchOrder, "got the result"),
     ];
-    'cases: for (defect, expected_message) in cases {
-        set_thread_defect(Some(defect));
-        for seed in 0..500 {
-            let result = check_seed(seed, PLAIN_SETTINGS, &mut Coverage::default()).await;
-            if result.is_err_and(|error| error.to_string().contains(expected_message)) {
-                eprintln!("seed {seed} found {defect:?}");
-                continue 'cases;
-            }
-        }
-        panic!("no seed found {defect:?}");
+    for (defect, expected_message) in cases {
+        find_defect(defect, expected_message).await;
     }
+}
+
+/// Such an attempt is never polled, so this test waits once for the test engine's idle timeout.
+#[tokio::test]
+async fn held_attempt_that_stays_active_is_found() {
+    find_defect(Defect::HeldAttemptStaysActive, "workflows are still running").await;
+}
+
+async fn find_defect(defect: Defect, expected_message: &str) {
+    set_thread_defect(Some(defect));
+    for seed in 0..500 {
+        let result = check_seed(seed, PLAIN_SETTINGS, &mut Coverage::default()).await;
+        if result.is_err_and(|error| error.to_string().contains(expected_message)) {
+            return eprintln!("seed {seed} found {defect:?}");
+        }
+    }
+    panic!("no seed found {defect:?}");
 }
