@@ -1,7 +1,7 @@
 //! Which sessions return from bulk storage to the hot tier: small ones whole, so that their steps survive an outage, and
 //! large offloaded ones with their indexes and warm sets.
 //!
-//! An offloaded session returns only while it is open and has committed, so every move back and forth needs new steps.
+//! An offloaded session returns only while it is open and has committed in that epoch, so every move back and forth needs new steps.
 
 use quirelog_format::{SessionUid, SlotId};
 use quirelog_protocol::shard::{Ownership, Rejection, get_demotion_capacity_bytes, get_return_bytes};
@@ -27,7 +27,9 @@ pub enum WokenActivity {
 
 impl SessionRecord {
     pub fn get_woken_activity(&self) -> Option<WokenActivity> {
-        let bytes = Some(&self.bytes).filter(|bytes| bytes.has_cold_packs && self.owner.is_some())?;
+        // A tail can be that of an earlier epoch, such as one that a timer opened.
+        let has_epoch_committed = self.owner.is_some_and(|owner| owner.base_lsn < self.state.lsn);
+        let bytes = Some(&self.bytes).filter(|bytes| bytes.has_cold_packs && has_epoch_committed)?;
         let is_busy = bytes.tail >= BUSY_TAIL_BYTES || self.get_offloadable_bytes() > bytes.tail;
         if is_busy { Some(WokenActivity::Busy) } else { (bytes.tail > 0).then_some(WokenActivity::Light) }
     }

@@ -191,6 +191,23 @@ fn offloaded_session_returns_after_one_commit_only_while_the_shard_has_spare_cap
 }
 
 #[test]
+fn offloaded_session_with_the_tail_of_an_earlier_epoch_returns_only_after_another_commit() {
+    for charge_bytes in [100, 70_000] {
+        let mut shard = create_shard();
+        shard.create_offloaded_session("a");
+        let mut owner = shard.open_session("a", 1);
+        shard.commit_record(&mut owner, charge_bytes).unwrap();
+        shard.close_session(&owner);
+        let mut owner = shard.open_session("a", 1);
+        assert_eq!(shard.list_maintained(), [""; 0]);
+        shard.restart();
+        assert_eq!(shard.list_maintained(), [""; 0]);
+        shard.commit_record(&mut owner, 100).unwrap();
+        assert_eq!(shard.list_maintained(), ["a"]);
+    }
+}
+
+#[test]
 fn burst_of_woken_sessions_is_listed_in_bounded_parts_and_delays_no_other_slot() {
     let mut shard = Shard::with_settings(ClusterSettings { hot_budget_bytes: 1 << 40, ..SETTINGS });
     let get_slot = |id: &str| SessionId::new(id).unwrap().slot();
