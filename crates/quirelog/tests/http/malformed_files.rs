@@ -160,6 +160,24 @@ async fn large_unchecked_session_sends_nothing_if_malformed_also_after_a_move() 
     assert_eq!(count_items(&api, "victim").await, 0);
 }
 
+/// See `journal/imported-file-structure.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the step has written to the outbox")]
+async fn known_issue_large_unchecked_session_cannot_change_its_outbox_during_the_check() {
+    let file = edit_file(&create_export(LARGE_ROW_COUNT).await, ALIAS_SQL);
+    let insert = build_outbox_insert(1).replace("_quirelog_workflow_", "");
+    // The check can end before a step that has to run again, as after a page miss.
+    for _ in 0..20 {
+        let cluster = start_cluster_with_unchecked_file(&file).await;
+        let api = cluster.api(0);
+        let count_messages =
+            async || api.query_value("tenant", "SELECT count(*) FROM _quirelog_workflow_outbox NOT INDEXED").await;
+        assert_eq!(count_messages().await, 0);
+        api.transact("tenant", &[&insert]).await;
+        assert_eq!(count_messages().await, 0, "the step has written to the outbox");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn unchecked_session_that_is_well_formed_delivers_its_old_and_new_messages() {
     let sql = format!(

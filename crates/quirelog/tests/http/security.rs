@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -140,6 +141,10 @@ impl SecureCluster {
     }
 
     async fn start_app(create_app: fn() -> App) -> Self {
+        Self::start_with(create_app, |_| {}).await
+    }
+
+    async fn start_with(create_app: fn() -> App, configure: fn(&mut EngineConfig)) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let (tls, token_path) = (create_certificates(&directory), directory.path().join("tokens.toml"));
         let create = |scope, prefix| create_token(&token_path, &format!("{scope:?}{prefix}"), scope, prefix).unwrap();
@@ -151,7 +156,9 @@ impl SecureCluster {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let (name, url) = (format!("server-{index}"), format!("https://{}", listener.local_addr().unwrap()));
             urls.push(url.clone());
-            let config = EngineConfig { name, url, peer_tls: tls.load_client_config().unwrap(), ..Default::default() };
+            let mut config =
+                EngineConfig { name, url, peer_tls: tls.load_client_config().unwrap(), ..Default::default() };
+            configure(&mut config);
             let security = Security::load(&tls, Some(&token_path)).unwrap();
             let mut server = Server::listen(listener, &config.limits, security).unwrap();
             server
@@ -698,4 +705,30 @@ async fn restore_recognizes_the_signals_of_a_token_and_keeps_its_name() {
     ]);
     assert_eq!(entries.collect::<Value>(), expected_entries);
     assert_eq!(get(&path).await["token_name"], "Writeacme/");
+}
+
+/// See `journal/bug-token-gets-a-share-for-each-session.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "one token holds all memory for open transactions")]
+async fn known_issue_token_with_many_sessions_leaves_memory_for_another_token() {
+    let cluster = SecureCluster::start_with(App::new, |config| {
+        config.limits.transaction_memory_bytes = 4 << 20;
+        config.limits.transaction_idle_timeout = Duration::from_secs(3_600);
+    });
+    let cluster = cluster.await;
+    let is_transaction_admitted = async |token: &str, session_path: &str| {
+        cluster.create_session(session_path).await;
+        let reply = cluster.send(token, "POST", &format!("{session_path}/query/interactive"), SELECT).await;
+        if reply.status != 200 {
+            let refusal = reply.expect_error(429, "overloaded");
+            assert!(refusal["detail"].as_str().unwrap().ends_with("memory for open transactions"), "{refusal}");
+        }
+        reply.status == 200
+    };
+    // Each transaction is charged at least 128 KiB.
+    for index in 0..33 {
+        is_transaction_admitted(&cluster.tokens[0].1, &format!("{BOOKS}-{index}")).await;
+    }
+    let is_admitted = is_transaction_admitted(&cluster.foreign_token, "/v1/sessions/other%2Fbooks").await;
+    assert!(is_admitted, "one token holds all memory for open transactions");
 }
