@@ -62,6 +62,14 @@ The mark was first a commit of its own in every session. The tests with old data
 
 What remains: a large malformed session can change its own engine tables until its check ends. If its epoch ends first, the next one checks a later state. And a row that was forged under 0.4.0, in a file that was
 repaired under 0.4.0, looks like any message in flight.
+Both take a file that was crafted and imported before the upgrade. `known_issue_large_unchecked_session_cannot_change_its_outbox_during_the_check` shows the first. These ways to close it were compared on paper:
+
+| Option | Why not |
+| --- | --- |
+| Let the first write wait at any size | At about 6 s for each GiB, and for good in an outage of the bucket, every large ledger of a correct cluster would stop once |
+| Check only the pages that a step writes | A page does not name its owners, so finding a second one takes the whole walk |
+| Refuse steps that write the pages of engine tables | The engine writes them in the same transaction, and two engine tables can share a page too |
+| Pin the first state until its check ends | The next epoch would check the right state, but the pin needs a place in the shard and a new cluster version. The author of such a file could forge the row under 0.4.0 anyway |
 
 ## The second line of defence
 

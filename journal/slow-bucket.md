@@ -39,8 +39,8 @@ A read's 15 s include its queue. In a queue of 14 s, every read was sent and the
 | Admit a limited number of sessions, and finish those first | Fifty large ledgers that keep reading would fill it, and delay every small one |
 | **Refuse a read at its turn if twice the mean latency, or the mean and four deviations, no longer fits** | Chosen. At four times the capacity, 63 of 6,000 steps succeeded before. Now the test requires 1,440, the capacity, and that 99% of the GETs are delivered |
 
-A read that need not wait is always sent, so an outdated estimate cannot refuse everything. **Left open:** under a lasting overload, a step that needs several reads gets about one for each attempt.
-Those stay cached, so a finite backlog drains, but an open loop of such steps has a low goodput. [Extra turns](wake-cost.md#the-fleet-on-a-slow-bucket) have since ended that.
+A read that need not wait is always sent, so an outdated estimate cannot refuse everything. Under a lasting overload, a step that needed several reads then got about one for each attempt.
+Those stay cached, so a finite backlog drained, but an open loop of such steps had a low goodput. [Extra turns](wake-cost.md#the-fleet-on-a-slow-bucket) have since ended that.
 
 ## Whole reads
 
