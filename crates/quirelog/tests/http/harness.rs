@@ -132,8 +132,15 @@ impl Store for StoreLink {
     }
 
     fn call_control(&self, request: ControlRequest) -> StoreFuture<ControlReply> {
-        if *self.is_control_cut.borrow() && matches!(request, ControlRequest::Heartbeat { .. }) {
-            return Box::pin(std::future::pending());
+        if matches!(request, ControlRequest::Heartbeat { .. }) {
+            // The borrow keeps a crash waiting. A heartbeat after the disconnect would register the node again, for good.
+            let is_cut = self.is_control_cut.borrow();
+            if *is_cut {
+                return Box::pin(std::future::pending());
+            }
+            let reply = self.store.call_control(request);
+            drop(is_cut);
+            return hold_reply(&self.is_control_cut, reply);
         }
         if let ControlRequest::Change(command) = &request
             && *command != ControlCommand::AllocateSequence
