@@ -1,6 +1,6 @@
 # An imported orphan hides a new one in a step that rebuilds and renames tables
 
-**Status.** Fixed.
+**Status.** Fixed for a table that SQL fills only from the replaced tables. Open for others.
 
 **Found by** an independent model tester of suspected bugs.
 
@@ -11,11 +11,16 @@ customer 7. It committed. With the absent customer 8 it was refused.
 cancel out.
 
 **Fix.** [The files cannot tell](foreign-keys-from-changed-rows.md) a copied row from a new one, but the statements can. `row_sources.rs` records from the authorizer which tables each statement reads and writes, through views,
-triggers and intermediate tables. If that group has several old or several new tables, a new one inherits only the violations of its sources. With one of each there is nothing to confuse, and the rule is as before.
+triggers and intermediate tables. A new table whose sources are all among that group's old tables inherits only their violations. Any other inherits those of the whole group, as in 0.4.0.
+
+**Tried, and undone.** The first version limited every new table to its recorded sources. A model tester showed that it refused valid rebuilds: a copy through `CREATE TABLE temp.copy`, a copy before the step's first DDL,
+and a drop that `ROLLBACK TO` undid. So it did with rows that the application copies. Any table, and any parameter, may hold a copy that was made before the recording began.
 
 Refusing every such step while a violation remains was rejected, since the manual lets a rebuild keep its violations.
 
-**Cost.** A step that renames several tables by rebuilds, and copies an imported orphan through the application and not with SQL, is refused. It can rebuild one table in each step. After DDL, a statement that copies
-looks its tables up in `sqlite_schema`. A table still inherits from every table that a statement which wrote it has read, and all TEMP tables count as one.
+**Open.** An imported orphan still hides a new one with its value if the new table copies no rows, or reads a TEMP table or another table outside the group, or if the step uses `ROLLBACK TO` after its DDL.
+In the first case the statements are exactly those of a valid rebuild. Tracing each TEMP table separately is untried.
 
-**Tests.** `tables_that_are_rebuilt_under_other_names_keep_only_their_own_violations` and `violation_hides_no_orphan_of_a_table_that_is_rebuilt_under_another_name` in `crates/sqlite/tests/sqlite/violation_identity.rs`.
+**Cost.** After DDL, a statement that copies looks its tables up in `sqlite_schema`. A step that fills a new table from one old table with SQL, and adds another old table's orphan through the application, is refused: those are the bug's own statements.
+
+**Tests.** `tables_that_are_rebuilt_under_other_names_keep_only_their_own_violations`, `renaming_rebuild_keeps_a_violation_whose_copy_cannot_be_traced`, and for the open cases `known_issue_violation_hides_no_orphan_*`, in `crates/sqlite/tests/sqlite/violation_identity.rs`.

@@ -3,7 +3,7 @@
 //! An imported database may already hold violations, and those may remain. A violation is identified by its key values,
 //! because a table rebuild renumbers rowids.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 
 use rusqlite::Connection;
 
@@ -26,17 +26,19 @@ pub(crate) fn compare_violations(
     let (before, after) = (Schema::read(before)?, Schema::read(after)?);
     let matcher = KeyMatcher::new([&before, &after], changes, dropped_rowids)?;
     let (old_groups, new_groups) = (matcher.group_keys(&before)?, matcher.group_keys(&after)?);
-    let is_ambiguous = has_several_unknown_tables(&old_groups) || has_several_unknown_tables(&new_groups);
+    let unmatched_keys =
+        old_groups.iter().filter(|(identity, _)| identity.has_unknown_child()).flat_map(|(_, keys)| keys);
+    let unmatched_rowids: BTreeSet<_> = unmatched_keys.map(|key| before.table_rowids[&key.child]).collect();
     for (identity, new_keys) in new_groups.iter().filter(|(_, group)| group.iter().any(|key| keys.contains(key))) {
         let (old_keys, mut old_counts) = (old_groups.get(identity).map_or(&[][..], |keys| keys), None);
         // `None` allows the violations of all `old_keys`.
         let list_sources = |key: &ForeignKey| {
-            (is_ambiguous && identity.has_unknown_child())
-                .then(|| row_sources.list_sources(after.table_rowids[&key.child]))
+            let sources = row_sources.find_sources_among(after.table_rowids[&key.child], &unmatched_rowids);
+            sources.filter(|_| identity.has_unknown_child())
         };
         // A table with fewer sources has fewer violations to choose from.
         let mut new_keys = new_keys.clone();
-        new_keys.sort_by_cached_key(|key| list_sources(key).map(|sources| sources.len()));
+        new_keys.sort_by_cached_key(|key| list_sources(key).map_or(usize::MAX, |sources| sources.len()));
         scan_violations(&after, identity, &new_keys, |key, violation| {
             let old_counts = match &mut old_counts {
                 Some(old_counts) => old_counts,
@@ -57,11 +59,6 @@ pub(crate) fn compare_violations(
         })?;
     }
     Ok(())
-}
-
-fn has_several_unknown_tables(groups: &BTreeMap<KeyIdentity<'_>, Vec<&ForeignKey>>) -> bool {
-    let keys = groups.iter().filter(|(identity, _)| identity.has_unknown_child()).flat_map(|(_, keys)| keys);
-    keys.map(|key| &key.child).collect::<BTreeSet<_>>().len() > 1
 }
 
 /// The columns of `ForeignKey::build_violation_query`.

@@ -16,6 +16,8 @@ pub(crate) struct RowSources {
     compiled: Option<TableAccesses>,
     /// The initial tables whose values each table may have. Without an entry, a table has only its own.
     sources_by_rowid: BTreeMap<i64, BTreeSet<i64>>,
+    /// A `ROLLBACK TO` can restore a dropped table whose rowid another has used.
+    may_have_rolled_back: bool,
 }
 
 /// Of the statements that were compiled since the last one started. `None` is a TEMP table.
@@ -40,6 +42,7 @@ impl RowSources {
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_CREATE_TEMP_TABLE => {
                 accesses.written_tables.insert(name());
             }
+            ffi::SQLITE_SAVEPOINT => self.may_have_rolled_back |= table == "ROLLBACK",
             ffi::SQLITE_CREATE_TABLE => accesses.creates_table = true,
             _ => {}
         }
@@ -74,8 +77,15 @@ impl RowSources {
         Ok(())
     }
 
+    /// Returns the sources of the table at `rowid`, if it has some and all are among `candidate_rowids`. Otherwise its rows may
+    /// come from any table, through the application or through a copy that was not recorded.
+    pub(super) fn find_sources_among(&self, rowid: i64, candidate_rowids: &BTreeSet<i64>) -> Option<BTreeSet<i64>> {
+        let sources = self.list_sources(rowid);
+        (!self.may_have_rolled_back && !sources.is_empty() && sources.is_subset(candidate_rowids)).then_some(sources)
+    }
+
     /// Returns the rowids that the sources of the table at `rowid` had before the step.
-    pub(super) fn list_sources(&self, rowid: i64) -> BTreeSet<i64> {
+    fn list_sources(&self, rowid: i64) -> BTreeSet<i64> {
         self.sources_by_rowid.get(&rowid).cloned().unwrap_or_else(|| [rowid].into())
     }
 }
