@@ -22,3 +22,6 @@ Rejected without being run:
 **Open.** A loop that needs a returned or changed row still hangs if the statement needs a missing page, takes over 1,000 instructions, or exceeds the memory limit. No result can be made up for it, and an async worker
 cannot wait for the page. Made-up rows would end only a loop that accepts their types and values. Abandoning the closure's stack would leak its locks, and free what its scoped threads still borrow.
 `known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss` is expected to fail.
+
+**Untried.** For a missing page, the worker could leave the runtime. At the 100th failed statement, the page source would wait in `block_in_place`, as a blocking run does. Only looping closures would pay for that.
+It needs a blocking thread's permit and a runtime that can block, and does not help with an exceeded limit.

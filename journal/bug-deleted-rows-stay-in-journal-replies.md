@@ -19,11 +19,13 @@ Storing no rows for these steps was rejected. The server repeats a step after a 
 
 **Second fix.** A vacuum also empties the reply of any transaction that is older than `--retention`, if it has rows or a function's output. An idle session kept those for good. A later retry gets the same error, and does not commit again.
 
-**Open.** A client's key is promised its first reply for `--retention`, and that reply is the rows. Both promises cannot hold, and the ledger's comes first. The shipped clients always send a key. A clone has no journal.
+**Open.** A client's key is promised its first reply for `--retention`, and that reply is the rows. For a key that the application chose, both promises cannot hold, and the ledger's comes first. The shipped clients always send a key. A clone has no journal.
 
 | Option | Why not |
 | --- | --- |
 | The clients mark the keys that they generate, and a vacuum erases those replies | A retry that meets a vacuum would fail with an unknown outcome, in a correct program. Keys of the application would remain |
+| A client sends its retry deadline with a key that it generated, and a vacuum erases that reply only after the deadline | Untried. No retry of a correct program would meet it |
+| An option of the vacuum discards all replies, and keeps the entries | Untried. Nothing would commit twice |
 | Store only a hash of the key, and encrypt the reply under the key | Not built. It keeps both promises for a random key, but not for an invoice number. It changes the journal's format, and the journal could no longer list keys |
 
 **Tests.** `databases::vacuum_erases_the_returned_rows_that_no_client_can_ask_for_again`, `vacuum_erases_the_returned_rows_of_a_key_whose_retention_has_ended`, and for the open case `known_issue_export_lacks_a_deleted_row_that_a_step_has_returned` in `crates/quirelog/tests/http/known_issues.rs`.

@@ -15,6 +15,12 @@
 **Fix.** Every refusal has Hrana's form. If a refused request has at most 8 KiB and a baton in a transaction, it gets status 200: its statements fail with `SQLITE_BUSY` and end the transaction, and its `ROLLBACK` takes effect.
 The tester's script then lost 0 of 268 writes. Admitting such a request was rejected, because a baton is not signed, and would buy any statement a way around its session's share.
 
+**Second fix.** A model tester of that fix found that the `ROLLBACK` after a failed `COMMIT` still got a 429, since its stream is outside a transaction. A client's helper would report that `SQLITE_BUSY` in place of the commit's
+error, even of `OUTCOME_UNKNOWN`. Now such a stream gets the 429 only if its request needs a call of the service, which a `ROLLBACK` or a `BEGIN` does not. Exempting only batons with a failed commit would miss Node's client, which has none then.
+
+**Untried.** A refused request of over 8 KiB still gets a 429, and Turso's clients then forget their transaction. They send `baton` first, so the server could decode it from a prefix of the body, and answer
+`v3/cursor` with status 200, an aborted baton and one error.
+
 **Cost.** A refused libSQL request of up to 8 KiB is parsed, and can cause one rollback at the owner. A refused statement now ends its transaction, as one that the owner refuses does.
 
 **Test.** `overload::overload_fails_libsql_statements_as_busy_and_refuses_no_rollback`.

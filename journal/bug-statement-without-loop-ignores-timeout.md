@@ -24,3 +24,6 @@ handler whenever its instructions since the last call can have read 64 MiB: ever
 
 **Cost.** A thread-local addition per allocation, and a comparison per instruction. Five scans of a million rows took 255 to 427 ms of CPU time with the patch and 318 to 474 ms without it, in five
 alternating runs at a load average of over 100. That cannot resolve a few percent.
+
+After one large value, the rest of the statement keeps the short interval. A model tester's loop of 200,000 rows took 0.75 s after a value of 33 MiB, 0.23 s after 16 MiB and 0.08 s after 1 MiB, against 0.07 s without one,
+in a debug build; 0.4.0 took 0.08 s after 33 MiB. A release build is not measured. The interval cannot simply grow again, since a register may still hold the value. That would need the size of each instruction's operands, and is untried.

@@ -66,6 +66,7 @@ because its trial has no rows, and the session with a line then answered `migrat
 | --- | --- |
 | Refuse in the trial as if the tables had rows | It refuses the whole history of a project that starts with empty sessions, and `DELETE` before `DROP TABLE` |
 | Keep the pragma off for a file with Drizzle's comments, as its libSQL migrator does | A guess: its migrator for `better-sqlite3` cascades on the same file |
+| Refuse that way only in a migration that is appended while its prefix has sessions, and only an enforced drop of a cascading parent that the script recreates without a `DELETE` | Untried. It would admit a new project's history |
 | Try a new migration on copies of real sessions before it takes effect | It would find every failure that depends on data, but is a new mechanism. Not built |
 
 The same tester compared `DROP TABLE` with `DELETE` for 576 combinations of key types and values, and they agreed. SQLite 3.40 differs in over 100 of them, since its actions ignore the parent's affinity.

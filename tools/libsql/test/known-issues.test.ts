@@ -8,6 +8,7 @@ import type { AddressInfo } from "node:net";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import Database from "libsql";
 import { assertKnownIssue, type Ledger, startFixture } from "./fixture.ts";
 
 const { cluster, openLedger, queryRows } = await startFixture();
@@ -18,6 +19,18 @@ async function createLedger(keyOptions: string): Promise<Ledger> {
     CREATE TABLE posting (account REFERENCES account ${keyOptions})`);
   return ledger;
 }
+
+/** See `journal/bug-libsql-node-hides-failed-commit.md`. */
+test("known_issue_native_client_reports_the_error_of_a_failed_commit", async () => {
+  const { session } = await createLedger("DEFERRABLE INITIALLY DEFERRED");
+  // Its calls block this thread, on which the load balancer runs.
+  const database = new Database(`${cluster.urls[0]}/libsql/${session}/db/`);
+  const insertOrphan = database.transaction(() => database.prepare("INSERT INTO posting VALUES (9)").run());
+  assert.throws(insertOrphan, (error: Error) => {
+    assert.doesNotMatch(error.message, /FOREIGN KEY/, "the issue is fixed, so make this an ordinary test");
+    return error.message.includes("cannot rollback - no transaction is active");
+  });
+});
 
 /** See `journal/bug-libsql-writes-join-abandoned-transaction.md`. */
 test("known_issue_native_client_commits_a_write_after_a_lost_rollback", async (context) => {

@@ -11,7 +11,7 @@ import { migrate } from "drizzle-orm/libsql/migrator";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 import { type Generated, Kysely, type Migration, Migrator, sql } from "kysely";
 import { BINARY } from "../../../clients/typescript/test/cluster.ts";
-import { startFixture } from "./fixture.ts";
+import { assertKnownIssue, startFixture } from "./fixture.ts";
 
 const { cluster, openLedger, callApi, queryRows } = await startFixture();
 const NODE_MODULES = join(import.meta.dirname, "../node_modules");
@@ -21,11 +21,13 @@ const TABLES = ["account", "invoice", "line"];
  * Version 2 makes drizzle-kit rebuild all three tables, of which two have cascading children. Version 3 changes only
  * a column of each.
  */
-function buildDrizzleSchema(version: number): string {
+function buildDrizzleSchema(version: number, action: string): string {
   const memo = `memo: text("memo")${version > 1 ? `.notNull().default("${version}")` : ""}`;
   const definitions = TABLES.map((table, index) => {
     const parent =
-      index > 0 ? `, parent: integer("parent").references(() => ${TABLES[index - 1]}.id, { onDelete: "cascade" })` : "";
+      index > 0
+        ? `, parent: integer("parent").references(() => ${TABLES[index - 1]}.id, { onDelete: "${action}" })`
+        : "";
     const check = version > 1 ? `, (table) => [check("${table}_id", sql\`\${table.id} > 0\`)]` : "";
     return `export const ${table} = sqliteTable("${table}", { id: integer("id").primaryKey(), ${memo}${parent} }${check});`;
   });
@@ -33,7 +35,7 @@ function buildDrizzleSchema(version: number): string {
     ${definitions.join("\n")}`;
 }
 
-async function createDrizzleProject(url: string, dialect: string) {
+async function createDrizzleProject(url: string, dialect: string, action = "cascade") {
   const directory = await mkdtemp(join(cluster.directory, "drizzle-"));
   await symlink(NODE_MODULES, join(directory, "node_modules"));
   const config = { dialect, schema: "schema.ts", out: "migrations", dbCredentials: { url } };
@@ -41,7 +43,7 @@ async function createDrizzleProject(url: string, dialect: string) {
   return {
     migrationsFolder: join(directory, "migrations"),
     async runKit(version: number, ...command: string[]): Promise<string> {
-      await writeFile(join(directory, "schema.ts"), buildDrizzleSchema(version));
+      await writeFile(join(directory, "schema.ts"), buildDrizzleSchema(version, action));
       const { stdout, stderr } = await promisify(execFile)(join(NODE_MODULES, ".bin/drizzle-kit"), command, {
         cwd: directory,
       });
@@ -125,7 +127,7 @@ test("drizzle-kit push neither sees nor drops the engine's objects", async () =>
   assert.deepEqual(await queryRows(session, "SELECT version FROM quirelog_schema"), [[0]]);
 });
 
-test("drizzle-kit push with the dialect sqlite changes nothing if it needs a rebuild", async () => {
+test("drizzle-kit push with the dialect sqlite changes nothing if it needs a rebuild beside cascading rows", async () => {
   const { client, session, url } = openLedger();
   const project = await createDrizzleProject(url, "sqlite");
   await project.runKit(1, "push", "--force");
@@ -134,6 +136,41 @@ test("drizzle-kit push with the dialect sqlite changes nothing if it needs a reb
   const schema = await readSchema();
   assert.match(await project.runKit(2, "push", "--force").catch(String), /would have no effect/);
   assert.deepEqual(await readSchema(), schema);
+});
+
+/** See `journal/bug-drizzle-push-leaves-new-table.md`. */
+test("known_issue_failed_push_with_the_dialect_sqlite_leaves_no_table", async () => {
+  const { client, session, url } = openLedger();
+  const project = await createDrizzleProject(url, "sqlite", "no action");
+  await project.runKit(1, "push", "--force");
+  await client.executeMultiple(FILL_TABLES);
+  assert.match(await project.runKit(2, "push", "--force").catch(String), /FOREIGN KEY constraint failed/);
+  const names = await queryRows(session, "SELECT name FROM sqlite_master WHERE name GLOB '__new_*'");
+  assertKnownIssue(names, [], [["__new_account"]]);
+});
+
+test("a Kysely history that sends its pragmas separately creates a new ledger", async () => {
+  const { session, url } = openLedger();
+  const db = new Kysely<unknown>({ dialect: new LibsqlDialect({ url }) });
+  const statements = [
+    "CREATE TABLE account (id INTEGER PRIMARY KEY, parent REFERENCES account ON DELETE CASCADE)",
+    "INSERT INTO account VALUES (1, NULL)",
+    'CREATE TABLE "a ""posting""" (account REFERENCES account ON DELETE CASCADE)',
+    "CREATE TABLE setting (name)",
+    "PRAGMA foreign_keys=OFF",
+    "CREATE TABLE new_setting (name NOT NULL)",
+    "DROP TABLE setting",
+    "ALTER TABLE new_setting RENAME TO setting",
+    "PRAGMA foreign_keys=ON",
+  ];
+  const migration: Migration = {
+    async up(connection) {
+      for (const statement of statements) await sql.raw(statement).execute(connection);
+    },
+  };
+  const provider = { getMigrations: async () => ({ "1": migration }) };
+  assert.ifError((await new Migrator({ db, provider }).migrateToLatest()).error);
+  assert.deepEqual(await queryRows(session, `SELECT "notnull" FROM pragma_table_info('setting')`), [[1]]);
 });
 
 test("Drizzle's nested transactions roll back separately", async () => {

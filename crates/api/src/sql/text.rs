@@ -109,3 +109,33 @@ pub fn matches_any(token: &Token<'_>, words: &[&str]) -> bool {
 pub fn has_prefix(tokens: &[Token<'_>], words: &[&str]) -> bool {
     tokens.len() >= words.len() && tokens.iter().zip(words).all(|(token, word)| token.matches(word))
 }
+
+/// Applies one statement to `open_names`, the stack of open savepoints. Outside `BEGIN`, the first starts a transaction.
+/// The error is the name of a savepoint that is not open.
+pub fn track_savepoints(tokens: &[Token<'_>], open_names: &mut Vec<String>) -> Result<(), String> {
+    let is_rollback = tokens[0].matches("ROLLBACK") && tokens.iter().any(|token| token.matches("TO"));
+    if tokens[0].matches("SAVEPOINT") {
+        open_names.push(parse_savepoint_name(tokens));
+    } else if is_rollback || tokens[0].matches("RELEASE") {
+        let name = parse_savepoint_name(tokens);
+        let Some(index) = open_names.iter().rposition(|open_name| open_name.eq_ignore_ascii_case(&name)) else {
+            return Err(name);
+        };
+        open_names.truncate(index + usize::from(is_rollback));
+    }
+    Ok(())
+}
+
+/// Returns the name that ends the statement, without its quotes.
+fn parse_savepoint_name(tokens: &[Token<'_>]) -> String {
+    let mut texts = tokens.iter().rev().map(|token| token.text).skip_while(|text| *text == ";").peekable();
+    let Some(quote) = texts.peek().and_then(|text| text.get(..1)).filter(|first| "'\"`[".contains(first)) else {
+        return texts.next().unwrap_or_default().to_owned();
+    };
+    // A doubled quote splits the name into several tokens.
+    let mut parts: Vec<_> = texts
+        .map_while(|text| text.strip_prefix(quote)?.strip_suffix(if quote == "[" { "]" } else { quote }))
+        .collect();
+    parts.reverse();
+    parts.join(quote)
+}

@@ -87,10 +87,9 @@ pub struct Backend<'a> {
     pub closes_earlier_transaction: bool,
     /// Whether the pipeline has a `close`.
     pub closes_stream: bool,
-    /// The error of the request's last `COMMIT`.
-    pub commit_error: Option<HranaError>,
     /// Set if admission has refused the request. Every call but a rollback then fails with it.
     pub refusal: Option<Error>,
+    pub has_refused_call: bool,
 }
 
 impl<'a> Backend<'a> {
@@ -123,8 +122,8 @@ impl<'a> Backend<'a> {
             has_later_request: false,
             closes_earlier_transaction: false,
             closes_stream: false,
-            commit_error: None,
             refusal: None,
+            has_refused_call: false,
         })
     }
 
@@ -241,7 +240,8 @@ impl<'a> Backend<'a> {
         self.decode_reply(&context, reply?.into_json(), handle)
     }
 
-    fn check_admitted(&self) -> Result<()> {
+    fn check_admitted(&mut self) -> Result<()> {
+        self.has_refused_call = self.refusal.is_some();
         self.refusal.clone().map_or(Ok(()), Err)
     }
 

@@ -122,16 +122,21 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
                 error => error,
             },
         };
-        self.backend.commit_error = result.as_ref().err().filter(|_| is_commit).cloned();
-        self.state.has_failed_commit = self.backend.commit_error.is_some();
+        self.state.has_failed_commit = is_commit && result.is_err();
         self.outcomes.push(Some(result.map(|()| StepResult::default())));
     }
 
-    /// Fails if the session's schema has an object that the client's next statements would treat differently with `pragma`.
+    /// Fails if the session has a row that the client's next statements could treat differently with `pragma`.
     async fn check_lost_pragma(&mut self, pragma: Pragma) -> Result<(), HranaError> {
-        let Some(sql) = pragma.get_affected_object_query() else { return Ok(()) };
+        let Some(sql) = pragma.get_probe_list_query() else { return Ok(()) };
         let results = self.backend.execute_step(vec![Step::from_sql(sql).build_statement()], false).await?;
-        if results.iter().all(|result| result.rows.is_empty()) {
+        let rows = results.first().map_or(&[][..], |result| &result.rows);
+        let probes: Vec<[String; 1]> = serde_json::from_slice(&[b"[", rows, b"]"].concat())
+            .map_err(|error| Error::internal(format!("cannot decode the queries for a pragma's rows: {error}")))?;
+        let statements: Vec<_> = probes.iter().map(|[sql]| Step::from_sql(sql).build_statement()).collect();
+        if statements.is_empty()
+            || self.backend.execute_step(statements, false).await?.iter().all(|result| result.rows.is_empty())
+        {
             return Ok(());
         }
         Err(HranaError::from_message(format!(
@@ -217,7 +222,7 @@ impl<'a, 'b> BatchRunner<'a, 'b> {
         let Err(mut error) = self.execute_step(run, false).await else { return Ok(()) };
         // SQLite keeps the statements of a script that precede an error. One of those may have violated a deferred key.
         for _ in 0..2 {
-            let valid_run = &run[..count_successes(&error).min(run.len())];
+            let valid_run = trim_open_savepoints(&run[..count_successes(&error).min(run.len())]);
             if valid_run.is_empty() {
                 break;
             }
@@ -318,6 +323,18 @@ fn list_lost_pragmas(steps: &[Step<'_>]) -> Vec<Pragma> {
         state.set_pragma(pragma, value);
     }
     state.pragmas.into_keys().collect()
+}
+
+/// Returns the longest prefix of `run` that leaves no savepoint open. SQLite has not committed the steps after it.
+fn trim_open_savepoints<'a, 'b>(run: &'a [Step<'b>]) -> &'a [Step<'b>] {
+    let (mut open_names, mut committed_count) = (Vec::new(), 0);
+    for (index, step) in run.iter().enumerate() {
+        step.track_savepoints(&mut open_names);
+        if open_names.is_empty() {
+            committed_count = index + 1;
+        }
+    }
+    &run[..committed_count]
 }
 
 fn is_statement_error(error: &Error) -> bool {

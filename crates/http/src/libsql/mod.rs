@@ -53,8 +53,8 @@ pub async fn serve_request(backend: Backend<'_>, route: Route, body: &[u8]) -> R
     }
 }
 
-/// Returns `error`, unless the request is small and continues a transaction. Its statements then fail with `error`, and its
-/// `ROLLBACK` takes effect.
+/// Returns `error`, unless the request is small and either continues a transaction or needs no call of the service. Its
+/// statements then fail with `error`, and its `ROLLBACK` has its usual result.
 pub async fn refuse_request(
     service: &SessionService,
     session: SessionId,
@@ -99,14 +99,14 @@ async fn serve_pipeline(backend: Backend<'_>, body: PipelineBody<'_>) -> Result<
         }
     }
     stream.output.write_text("]}");
-    Ok(stream.build_response(r#","results":["#, "application/json"))
+    stream.build_response(r#","results":["#, "application/json")
 }
 
 async fn serve_cursor(backend: Backend<'_>, body: CursorBody<'_>) -> Result<Response> {
     let mut stream = Stream::open(backend, body.baton.as_deref())?;
     let outcomes = stream.run_batch(&body.batch).await;
     stream.output.write_cursor_entries(&outcomes);
-    Ok(stream.build_response("}\n", "text/plain; charset=utf-8"))
+    stream.build_response("}\n", "text/plain; charset=utf-8")
 }
 
 /// A stream during one HTTP request.
@@ -114,8 +114,8 @@ struct Stream<'a> {
     backend: Backend<'a>,
     state: StreamState,
     is_closed: bool,
-    /// The client has sent `get_autocommit`, so it keeps the state of a connection that outlasts this stream.
-    has_reported_autocommit: bool,
+    /// The request's baton was in a transaction.
+    continues_transaction: bool,
     /// How much more stored text the request may refer to.
     sql_budget_bytes: usize,
     output: Output,
@@ -125,26 +125,30 @@ impl<'a> Stream<'a> {
     fn open(backend: Backend<'a>, baton: Option<&str>) -> Result<Self> {
         let (mut state, sql_budget_bytes) =
             (StreamState::decode_baton(baton, backend.get_session())?, backend.get_limits().max_request_bytes);
-        // An HTTP error would leave a client in a transaction that it has rolled back, or make it forget one.
-        backend.refusal.clone().filter(|_| state.connection.is_autocommit()).map_or(Ok(()), Err)?;
         state.detect_restart(&backend.get_process_identity());
         Ok(Self {
+            continues_transaction: !state.connection.is_autocommit(),
             backend,
             state,
             is_closed: false,
-            has_reported_autocommit: false,
             sql_budget_bytes,
             output: Output::default(),
         })
     }
 
     /// `infix` goes between the fields that both endpoints start with and the output.
-    fn build_response(mut self, infix: &str, content_type: &'static str) -> Response {
+    fn build_response(mut self, infix: &str, content_type: &'static str) -> Result<Response> {
+        // An HTTP error would leave a client in a transaction that it has rolled back, or make it forget one.
+        if let Some(error) =
+            self.backend.refusal.take_if(|_| self.backend.has_refused_call && !self.continues_transaction)
+        {
+            return Err(error);
+        }
         let baton = json!((!self.is_closed).then(|| self.state.encode_baton(self.backend.get_process_identity())));
         self.output.prepend_text(format!(r#"{{"baton":{baton},"base_url":null{infix}"#));
         let mut response = Response::new(self.output.into_body(self.backend.into_permit()));
         response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-        response
+        Ok(response)
     }
 
     /// Writes the result if it is a success.
@@ -203,14 +207,11 @@ impl<'a> Stream<'a> {
                 start_response(output, "close_sql");
             }
             RequestKind::GetAutocommit => {
-                self.has_reported_autocommit = true;
                 start_response(output, "get_autocommit")
                     .write_text(r#","is_autocommit":"#)
                     .write_json(&connection.is_autocommit());
             }
             RequestKind::Close => {
-                // `libsql` for Node then keeps its baton, which its `ROLLBACK` needs to succeed.
-                backend.commit_error.take().filter(|_| self.has_reported_autocommit).map_or(Ok(()), Err)?;
                 self.is_closed = true;
                 _ = run_single_step(backend, connection, Step::from_sql("ROLLBACK")).await;
                 start_response(output, "close");

@@ -1,6 +1,6 @@
 //! One statement of a batch, with what its text says about the stream's state.
 
-use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query_text, matches_any};
+use quirelog_api::sql::text::{Token, Tokens, has_prefix, is_query_text, matches_any, track_savepoints};
 use quirelog_api::sql::{Parameters, Statement, StatementMode};
 use serde::{Deserialize, Serialize};
 
@@ -26,18 +26,23 @@ impl Pragma {
         ["foreign_keys", "defer_foreign_keys", "legacy_alter_table", "recursive_triggers"][self as usize]
     }
 
-    /// Selects a row if a statement can succeed with another effect under the other value of the pragma.
-    pub fn get_affected_object_query(self) -> Option<&'static str> {
+    /// Selects the texts of queries, each of which finds a row that a statement could treat differently under the other value
+    /// of the pragma.
+    pub fn get_probe_list_query(self) -> Option<&'static str> {
         match self {
             Self::ForeignKeys => Some(
-                "SELECT 1 FROM sqlite_master AS child, pragma_foreign_key_list(child.name) WHERE child.type = 'table' \
-                 AND (on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT')) LIMIT 1",
+                r#"SELECT DISTINCT format('SELECT 1 FROM "%w" WHERE "%w" IS NOT NULL LIMIT 1', child.name, "from")
+                FROM sqlite_master AS child, pragma_foreign_key_list(child.name) WHERE child.type = 'table' AND seq = 0
+                AND (on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT'))"#,
             ),
             Self::DeferForeignKeys => None,
             Self::LegacyAlterTable => Some(
-                "SELECT 1 FROM sqlite_master WHERE type IN ('trigger', 'view') OR instr(lower(sql), 'references') LIMIT 1",
+                r#"SELECT DISTINCT format('SELECT 1 FROM "%w" LIMIT 1', tbl_name) FROM sqlite_master
+                WHERE type = 'trigger' OR (type = 'table' AND instr(lower(sql), 'references'))"#,
             ),
-            Self::RecursiveTriggers => Some("SELECT 1 FROM sqlite_master WHERE type = 'trigger' LIMIT 1"),
+            Self::RecursiveTriggers => Some(
+                r#"SELECT DISTINCT format('SELECT 1 FROM "%w" LIMIT 1', tbl_name) FROM sqlite_master WHERE type = 'trigger'"#,
+            ),
         }
     }
 
@@ -101,6 +106,14 @@ impl<'a> Step<'a> {
 
     pub fn is_write(&self) -> bool {
         matches!(self.kind, StepKind::Write)
+    }
+
+    /// Applies this step, which has succeeded, to `open_names`, the stack of open savepoints.
+    pub fn track_savepoints(&self, open_names: &mut Vec<String>) {
+        let mut tokens = Tokens::new(self.sql).peekable();
+        if tokens.peek().is_some_and(|keyword| matches_any(keyword, &["SAVEPOINT", "RELEASE", "ROLLBACK"])) {
+            _ = track_savepoints(&Vec::from_iter(tokens), open_names);
+        }
     }
 
     pub fn needs_rows(&self) -> bool {

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Cluster, HttpReply, build_statements, wait_until};
 use crate::security::send_request;
@@ -140,12 +140,18 @@ async fn overload_fails_libsql_statements_as_busy_and_refuses_no_rollback() {
     let cluster = start_inline_cluster().await;
     let (api, has_refusal) = (cluster.api(0), [(); 2].map(|()| AtomicBool::new(false)));
     cluster.create_ledger("flooded", 0).await;
-    let send_statement = async |baton: &serde_json::Value, sql: &str| {
+    let send_statement = async |baton: &Value, sql: &str| {
         let requests = json!([{"type": "execute", "stmt": {"sql": sql}}]);
         api.post("/libsql/flooded/db/v2/pipeline", json!({"baton": baton, "requests": requests})).await
     };
     let baton = send_statement(&json!(null), "BEGIN READONLY").await.expect_ok()["baton"].take();
-    let clients = (0..CLIENT_COUNT).map(async |_| {
+    let schema = ["CREATE TABLE p(id PRIMARY KEY)", "CREATE TABLE c(id REFERENCES p DEFERRABLE INITIALLY DEFERRED)"];
+    api.transact("flooded", &schema).await.expect_ok();
+    let mut failed_commit_baton = json!(null);
+    for sql in ["BEGIN", "INSERT INTO c VALUES (1)", "COMMIT"] {
+        failed_commit_baton = send_statement(&failed_commit_baton, sql).await.expect_ok()["baton"].take();
+    }
+    let clients = (0..CLIENT_COUNT).map(async |client_index| {
         while !has_refusal.iter().all(|flag| flag.load(Ordering::Relaxed)) {
             let reply = send_statement(&json!(null), EXPENSIVE_QUERY).await;
             if reply.status != 200 {
@@ -153,6 +159,10 @@ async fn overload_fails_libsql_statements_as_busy_and_refuses_no_rollback() {
                 assert_eq!(reply.headers["content-type"], "application/json");
                 assert_eq!((reply.status, &reply.json()["code"]), (429, &json!("SQLITE_BUSY")));
                 has_refusal[0].store(true, Ordering::Relaxed);
+                // A client that closes its stream with the commit sends the `ROLLBACK` without a baton.
+                let (baton, expected_type) = [(&failed_commit_baton, "ok"), (&Value::Null, "error")][client_index % 2];
+                let result = send_statement(baton, "ROLLBACK").await.expect_ok()["results"][0].take();
+                assert!(result["type"] == expected_type && result["error"]["code"] != "SQLITE_BUSY", "{result}");
             }
             let mut reply = send_statement(&baton, "SELECT 1").await.expect_ok();
             let error = reply["results"][0]["error"].take();
@@ -161,5 +171,5 @@ async fn overload_fails_libsql_statements_as_busy_and_refuses_no_rollback() {
             assert_eq!(send_statement(&reply["baton"], "ROLLBACK").await.expect_ok()["results"][0]["type"], "ok");
         }
     });
-    tokio::time::timeout(Duration::from_secs(120), join_all(clients)).await.unwrap();
+    tokio::time::timeout(Duration::from_secs(60), join_all(clients)).await.unwrap();
 }

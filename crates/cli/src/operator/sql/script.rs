@@ -2,9 +2,10 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use quirelog_client::api::sql::text::{
     Token, Tokens, check_line_endings, has_prefix, is_query, is_terminated, matches_any, read_statement,
+    track_savepoints,
 };
 
 pub const IMPORT_REMEDY: &str = "load the script into a file with `sqlite3`, and run `quirelog session import`";
@@ -55,6 +56,7 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
             bail!("line {line} writes the schema table, as the dump of a virtual table does; {IMPORT_REMEDY}");
         } else if !is_redundant(&tokens) {
             track_savepoints(&tokens, &mut savepoint_names)
+                .map_err(|name| anyhow!("no such savepoint: {name}; nothing was run"))
                 .with_context(|| format!("line {}", get_line_number(script, offset)))?;
             // A dump starts with this pragma, and clears `sqlite_sequence` even if the last table that used it is gone.
             let is_dump = || has_prefix(&tokens, &["PRAGMA", "foreign_keys", "=", "OFF"]);
@@ -76,35 +78,6 @@ pub fn parse_script(script: &str) -> anyhow::Result<Vec<ScriptStatement<'_>>> {
     ensure!(!is_in_transaction, MISSING_COMMIT);
     ensure!(savepoint_names.is_empty(), MISSING_RELEASE);
     Ok(statements)
-}
-
-/// Applies one statement to `open_names`, the stack of open savepoints. Outside `BEGIN`, the first starts a transaction.
-fn track_savepoints(tokens: &[Token<'_>], open_names: &mut Vec<String>) -> anyhow::Result<()> {
-    let is_rollback = tokens[0].matches("ROLLBACK") && tokens.iter().any(|token| token.matches("TO"));
-    if tokens[0].matches("SAVEPOINT") {
-        open_names.push(parse_savepoint_name(tokens));
-    } else if is_rollback || tokens[0].matches("RELEASE") {
-        let name = parse_savepoint_name(tokens);
-        let Some(index) = open_names.iter().rposition(|open_name| open_name.eq_ignore_ascii_case(&name)) else {
-            bail!("no such savepoint: {name}; nothing was run");
-        };
-        open_names.truncate(index + usize::from(is_rollback));
-    }
-    Ok(())
-}
-
-/// Returns the name that ends the statement, without its quotes.
-fn parse_savepoint_name(tokens: &[Token<'_>]) -> String {
-    let mut texts = tokens.iter().rev().map(|token| token.text).skip_while(|text| *text == ";").peekable();
-    let Some(quote) = texts.peek().and_then(|text| text.get(..1)).filter(|first| "'\"`[".contains(first)) else {
-        return texts.next().unwrap_or_default().to_owned();
-    };
-    // A doubled quote splits the name into several tokens.
-    let mut parts: Vec<_> = texts
-        .map_while(|text| text.strip_prefix(quote)?.strip_suffix(if quote == "[" { "]" } else { quote }))
-        .collect();
-    parts.reverse();
-    parts.join(quote)
 }
 
 /// Whether `script` ends with a semicolon that is outside any string, comment or trigger body.
