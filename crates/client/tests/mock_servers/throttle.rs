@@ -8,9 +8,10 @@ use axum::Router;
 use axum::extract::Path;
 use axum::http::StatusCode;
 use axum::routing::get;
-use futures::future::join_all;
+use futures::future::{join_all, maybe_done};
 use quirelog_client::{Client, ClientOptions, Error, Method, Outcome, Request};
 use serde_json::Value;
+use tokio::task::unconstrained;
 
 use crate::proxy::{Transport, bind_behind_proxy};
 
@@ -41,8 +42,16 @@ impl Fixture {
 
     /// Starts `BURST_SIZE` copies of `request` before any can get a reply, and returns how many were withheld.
     async fn count_withheld_requests(&self, request: Request) -> usize {
-        let results = join_all((0..BURST_SIZE).map(|_| self.client.call::<Value>(request.clone()))).await;
-        let errors: Vec<Error> = results.into_iter().filter_map(Result::err).collect();
+        let start_call = |_| Box::pin(maybe_done(self.client.call::<Value>(request.clone())));
+        let mut calls: Vec<_> = (0..BURST_SIZE).map(start_call).collect();
+        // A slot expires after 250 ms, which a busy machine can need to start the calls.
+        tokio::time::pause();
+        for call in &mut calls {
+            _ = futures::poll!(unconstrained(call));
+        }
+        tokio::time::resume();
+        join_all(&mut calls).await;
+        let errors: Vec<Error> = calls.iter_mut().filter_map(|call| call.as_mut().take_output()?.err()).collect();
         for error in &errors {
             assert_eq!((error.code(), error.outcome()), (Some("overloaded"), Outcome::NotCommitted));
         }
