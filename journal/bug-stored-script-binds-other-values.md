@@ -8,6 +8,6 @@
 
 **Fix.** A script of journal version 1 binds in the order of first appearance, and accepts `$1::int`. One that leaves a savepoint open still fails at that step, with an error.
 
-**Test.** `session_restore::script_of_journal_version_1_binds_an_array_in_the_order_of_first_appearance`.
+**Test.** `session_restore::script_of_journal_version_1_binds_an_array_in_the_order_of_first_appearance`, and `known_issue_script_of_journal_version_1_may_leave_a_savepoint_open`.
 
 **Cost.** None for new scripts.

@@ -1140,6 +1140,22 @@ async fn script_of_journal_version_1_binds_an_array_in_the_order_of_first_appear
     assert_eq!(fixture.list_items("a").await, "ab,7,ba");
 }
 
+/// See `journal/bug-stored-script-binds-other-values.md`.
+#[tokio::test]
+#[should_panic(expected = "is still open at the end of the step")]
+async fn known_issue_script_of_journal_version_1_may_leave_a_savepoint_open() {
+    let fixture = Fixture::start().await;
+    set_thread_switch(Switch::Version1Runs, true);
+    let statements = json!([{"sql": "SAVEPOINT posting"}, {"sql": "INSERT INTO items VALUES ('a')"}]);
+    let script = json!({"steps": [{"signal": "due", "statements": statements}]});
+    fixture.start_workflow("a", "old", "sql_script", script, "waiting").await;
+    fixture.send_signal("old", "due", Value::Null).await;
+    let get_workflow = async || fixture.backup.api.get("/v1/sessions/a/workflows/old").await.json();
+    wait_until(async || matches!(get_workflow().await["status"].as_str(), Some("completed" | "failed"))).await;
+    assert_eq!(get_workflow().await["error"], Value::Null);
+    assert_eq!(fixture.list_items("a").await, "a");
+}
+
 /// The release of a restored shard sends such a message.
 #[tokio::test(flavor = "multi_thread")]
 async fn signal_with_its_first_time_precedes_a_timeout_that_has_passed_since() {
