@@ -1,6 +1,6 @@
 # `skip-bucket-check` reported success for shards that still waited
 
-**Found by** a model tester of the documented limits.
+**Found by** a model's review of the manual, which described it as a limit.
 
 **Symptom.** After a power loss with the bucket and one store node down, the command printed "all shards answer", and the sessions still got `unavailable`.
 

@@ -457,5 +457,8 @@ async fn known_issue_short_workflow_that_kills_its_process_is_paused_although_it
         // A refusal ends the check.
         session.start_workflow("unknown", "unknown_workflow", Value::Null).await
     };
-    check_late_requests(start_faulty_servers(1).await.unwrap(), start, "invalid_request", 3).await;
+    // A busy machine can make a start take the ordinary path, which counts its crashes. So each of several clusters must pass.
+    for _ in 0..8 {
+        check_late_requests(start_faulty_servers(1).await.unwrap(), start, "invalid_request", 3).await;
+    }
 }
