@@ -1,6 +1,6 @@
 # Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`
 
-**Status.** Fixed.
+**Status.** Fixed, except for a large request in a transaction.
 
 **Found by** an independent model tester of the promises.
 
@@ -23,4 +23,4 @@ error, even of `OUTCOME_UNKNOWN`. Now such a stream gets the 429 only if its req
 
 **Cost.** A refused libSQL request of up to 8 KiB is parsed, and can cause one rollback at the owner. A refused statement now ends its transaction, as one that the owner refuses does.
 
-**Test.** `overload::overload_fails_libsql_statements_as_busy_and_refuses_no_rollback`.
+**Tests.** `overload::overload_fails_libsql_statements_as_busy_and_refuses_no_rollback`, and for the open case `known_issue_large_request_of_a_libsql_transaction_gets_no_http_error_under_overload`.

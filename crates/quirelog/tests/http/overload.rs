@@ -173,3 +173,29 @@ async fn overload_fails_libsql_statements_as_busy_and_refuses_no_rollback() {
     });
     tokio::time::timeout(Duration::from_secs(60), join_all(clients)).await.unwrap();
 }
+
+/// See `journal/bug-libsql-overload-is-not-busy.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[should_panic(expected = "left: 429\n right: 200")]
+async fn known_issue_large_request_of_a_libsql_transaction_gets_no_http_error_under_overload() {
+    let cluster = start_inline_cluster().await;
+    let api = cluster.api(0);
+    cluster.create_ledger("flooded", 0).await;
+    let send_statement = async |baton: &Value, sql: &str| {
+        let requests = json!([{"type": "execute", "stmt": {"sql": sql}}]);
+        api.post("/libsql/flooded/db/v2/pipeline", json!({"baton": baton, "requests": requests})).await
+    };
+    let baton = send_statement(&Value::Null, "BEGIN READONLY").await.expect_ok()["baton"].take();
+    let (large_query, has_refusal) = (format!("SELECT 1 -- {}", "x".repeat(9 << 10)), AtomicBool::new(false));
+    let clients = (0..CLIENT_COUNT).map(async |_| {
+        while !has_refusal.load(Ordering::Relaxed) {
+            send_statement(&Value::Null, EXPENSIVE_QUERY).await;
+            let reply = send_statement(&baton, &large_query).await;
+            assert_eq!(reply.status, 200);
+            let reply = reply.expect_ok();
+            has_refusal.fetch_or(reply["results"].to_string().contains("CPU is saturated"), Ordering::Relaxed);
+            send_statement(&reply["baton"], "ROLLBACK").await;
+        }
+    });
+    tokio::time::timeout(Duration::from_secs(60), join_all(clients)).await.unwrap();
+}
