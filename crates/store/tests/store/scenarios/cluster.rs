@@ -502,7 +502,7 @@ impl Cluster {
     pub fn assert_no_leader(&mut self) {
         for _ in 0..LONG_WAIT_TICKS {
             self.run_ticks(1);
-            assert_eq!(self.find_leader(SHARD), None);
+            assert_eq!(self.find_leader(SHARD), None, "the shard has a leader");
         }
     }
 }

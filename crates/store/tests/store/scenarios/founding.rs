@@ -163,7 +163,7 @@ fn machine_of_the_lost_history_does_not_vote_until_it_has_caught_up() {
 
 #[test]
 #[cfg(debug_assertions)]
-#[should_panic(expected = "left: Some(")]
+#[should_panic(expected = "the shard has a leader")]
 fn founding_that_reuses_incarnations_lets_that_machine_elect_the_lagging_voter() {
     set_thread_defect(Some(Defect::FoundingReusesIncarnations));
     return_lost_machine_beside_lagging_voter().0.assert_no_leader();
