@@ -21,6 +21,7 @@ Invariant: if an expression can yield a key's value, every operand that it can y
 **What failed.** The first version stored SQL's NULL for `Value(None, JSONField())`, and selected 0 for a container with an empty subquery. No release had it.
 The second tagged only the key transforms. A model tester found that `Coalesce("details__code", Value("none", JSONField()))` then never equalled `"none"`, so `exclude` returned the rows to keep. No release had that either.
 It gave another result than PostgreSQL in 415 of the 709 cases of the seeded test, and now none differs.
+A member that is a condition without any match, such as `Q(pk__in=[])`, still made its container 0. It is now `false`.
 
 **Open.** A default is still JSON text beside a key's bare value in `distinct().count()`, in an aggregate's operand, and in the order of a selected annotation of a subquery that is not itself tagged. Untried: tagging the columns of such inner queries, whose outer references would have to be tagged too.
 Giving the default the bare form instead would make `has_key` and further keys fail on a string default.

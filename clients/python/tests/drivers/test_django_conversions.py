@@ -289,6 +289,12 @@ def test_json_member_that_the_application_extracts_keeps_its_type(ledger: None) 
     assert Entry.objects.values_list(JSONObject(**members), flat=True).get() == {"code": "12", "lines": [1]}
 
 
+def test_json_member_of_a_condition_that_matches_nothing_is_false(ledger: None) -> None:
+    Entry.objects.create(details={})
+    container = JSONObject(is_listed=Q(pk__in=[]), is_unlisted=~Q(pk__in=[]))
+    assert Entry.objects.values_list(container, flat=True).get() == {"is_listed": False, "is_unlisted": True}
+
+
 def test_text_literal_takes_the_type_that_it_is_compared_with(invoice: Invoice) -> None:
     Invoice.objects.update(is_paid=True)
     invoices = Invoice.objects.annotate(next_cents=F("cents") + 1, token=Value(UUID(int=7)))

@@ -148,7 +148,10 @@ class _JsonMember(FinalExpression):
     def as_sql(self, compiler: Any, connection: Any) -> Fragment:
         try:
             return self._compile_member(compiler, self.expression)
-        except (EmptyResultSet, FullResultSet):
+        except (EmptyResultSet, FullResultSet) as error:
+            # A condition has no `empty_result_set_value`.
+            if isinstance(self.expression, WhereNode):
+                return self._compile_member(compiler, Value(isinstance(error, FullResultSet)))
             return self._compile_member(compiler, _fold_argument(compiler, self.expression))
 
     def _compile_member(self, compiler: Any, node: Any) -> Fragment:
