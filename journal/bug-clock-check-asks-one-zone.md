@@ -11,7 +11,10 @@
 **Fix.** The check asks all store nodes, except those that are drained and have no replica.
 
 **Half of the nodes.** Every group can have a quorum while two of four store nodes are down, and workflows then still waited. The guarantees assume that a majority of the clocks is right, so any half includes a right one.
-Half of four or more nodes now decide if they agree, and no other answers within 250 ms.
+Half of four or more nodes now confirm the system clock if each agrees with it, and no other answers within 250 ms.
+
+The first version let such a half correct the system clock too. A model tester made a sleep of 1 h end after 33 s with two fast nodes of four, and one of 60 s after 53 s with nodes 4 s and 8 s fast. That one of them is right does not say which,
+so half never corrects. The test is `half_of_the_store_nodes_never_correct_the_system_clock`. A machine whose own clock is wrong, and that is suspended while half are down, waits for a majority.
 
 **Limit.** With more than half down, all clocks that answer may be wrong within that assumption, so workflows wait until a node returns, or a dead one is drained or removed. A limit on the wait would bring back the early times, which are worse than the delay.
 

@@ -100,7 +100,7 @@ impl CheckedClock {
         let answers = fetches.filter_map(|result| {
             ready(result.ok().map(|time_ms| self.compute_origin_ms(time_ms + quirelog_faults::get_clock_offset_ms())))
         });
-        let store_origins_ms = collect_answers(answers, addresses.len()).await;
+        let store_origins_ms = collect_answers(answers, system_origin_ms, addresses.len()).await;
         let is_complete = self.apply_answers(&store_origins_ms, addresses.len(), started_at.elapsed());
         if is_complete || self.is_majority_confirmed.load(Ordering::Relaxed) {
             self.checked_system_origin_ms.store(system_origin_ms, Ordering::Release);
@@ -116,10 +116,14 @@ impl CheckedClock {
     /// Returns `Check::is_complete`.
     fn apply_answers(&self, store_origins_ms: &[i64], node_count: usize, check_duration: Duration) -> bool {
         let is_timely = check_duration <= MAX_CORRECTING_CHECK_DURATION;
-        let majority_origin_ms =
-            find_majority_time(store_origins_ms, node_count).filter(|_| node_count > 1 && is_timely);
+        let system_origin_ms = self.compute_origin_ms(SystemClock.now_ms());
+        let majority_origin_ms = find_majority_time(store_origins_ms, node_count)
+            .or_else(|| {
+                is_confirmed_by_half(system_origin_ms, store_origins_ms, node_count).then_some(system_origin_ms)
+            })
+            .filter(|_| node_count > 1 && is_timely);
         if let Some(origin_ms) =
-            choose_reference(self.compute_origin_ms(SystemClock.now_ms()), store_origins_ms, node_count)
+            majority_origin_ms.or_else(|| choose_reference(system_origin_ms, store_origins_ms, node_count))
         {
             // In this order, a reader of the new `origin_ms` does not get the previous check's `has_majority`.
             self.has_majority.store(majority_origin_ms.is_some(), Ordering::Relaxed);
@@ -174,13 +178,15 @@ fn list_reference_addresses(map: &ClusterMap) -> Vec<&str> {
 
 /// Returns the answers up to a majority that agrees. If they differ noticeably, it waits briefly for the others, which
 /// outvote a clock that is wrong by less than the tolerance.
-async fn collect_answers(mut answers: impl Stream<Item = i64> + Unpin, node_count: usize) -> Vec<i64> {
+async fn collect_answers(mut answers: impl Stream<Item = i64> + Unpin, local_ms: i64, node_count: usize) -> Vec<i64> {
     let mut times_ms = Vec::new();
     loop {
         let answer = match find_majority_time(&times_ms, node_count) {
+            Some(_) => break,
+            None if is_confirmed_by_half(local_ms, &times_ms, node_count) => {
+                tokio::time::timeout(LATE_ANSWER_TIMEOUT, answers.next()).await.unwrap_or_default()
+            }
             None => answers.next().await,
-            Some(_) if times_ms.len() > node_count / 2 => break,
-            Some(_) => tokio::time::timeout(LATE_ANSWER_TIMEOUT, answers.next()).await.unwrap_or_default(),
         };
         let Some(time_ms) = answer else { break };
         times_ms.push(time_ms);
@@ -199,16 +205,20 @@ fn choose_reference(local_ms: i64, store_times_ms: &[i64], node_count: usize) ->
 }
 
 /// The median of the answers of a majority of `node_count` nodes that agree within `TOLERANCE_MS`.
-///
-/// If only half of four or more nodes have answered, they suffice: most clocks are right, so one of theirs is.
 fn find_majority_time(store_times_ms: &[i64], node_count: usize) -> Option<i64> {
     let mut times_ms = store_times_ms.to_vec();
     times_ms.sort_unstable();
-    let required_count =
-        if node_count >= 4 && 2 * times_ms.len() == node_count { node_count / 2 } else { node_count / 2 + 1 };
     let majority =
-        times_ms.windows(required_count).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
+        times_ms.windows(node_count / 2 + 1).find(|window| window[window.len() - 1] - window[0] <= TOLERANCE_MS)?;
     Some(majority[majority.len() / 2])
+}
+
+/// Whether exactly half of four or more nodes have answered, and all agree with `local_ms`. Most clocks are right, so one of
+/// theirs is. Half never corrects the local clock, since it is unknown which one that is.
+fn is_confirmed_by_half(local_ms: i64, store_times_ms: &[i64], node_count: usize) -> bool {
+    node_count >= 4
+        && 2 * store_times_ms.len() == node_count
+        && store_times_ms.iter().all(|time_ms| (time_ms - local_ms).abs() <= TOLERANCE_MS)
 }
 
 impl Clock for CheckedClock {
@@ -300,13 +310,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn store_node_that_is_wrong_within_the_tolerance_is_outvoted() {
         for error_ms in [4_000, -4_000] {
-            let times_ms = collect_answers(futures::stream::iter([error_ms, 0, 0]), 3).await;
+            let times_ms = collect_answers(futures::stream::iter([error_ms, 0, 0]), 0, 3).await;
             assert_eq!(find_majority_time(&times_ms, 3), Some(0));
         }
         for (spread_ms, expected_wait) in [(10, Duration::ZERO), (4_000, LATE_ANSWER_TIMEOUT)] {
             let answers = futures::stream::iter([spread_ms, 0]).chain(futures::stream::pending());
             let started_at = tokio::time::Instant::now();
-            assert_eq!(collect_answers(answers, 3).await, [spread_ms, 0]);
+            assert_eq!(collect_answers(answers, 0, 3).await, [spread_ms, 0]);
             assert_eq!(started_at.elapsed(), expected_wait);
         }
     }
@@ -505,11 +515,23 @@ mod tests {
             (&[0], 2, None),
         ];
         for (answers_ms, node_count, expected_ms) in cases {
-            let times_ms = collect_answers(futures::stream::iter(answers_ms.to_vec()), node_count).await;
-            assert_eq!(find_majority_time(&times_ms, node_count), expected_ms, "{answers_ms:?} of {node_count}");
+            let times_ms = collect_answers(futures::stream::iter(answers_ms.to_vec()), 0, node_count).await;
+            let confirmed_ms = is_confirmed_by_half(0, &times_ms, node_count).then_some(0);
+            let time_ms = find_majority_time(&times_ms, node_count).or(confirmed_ms);
+            assert_eq!(time_ms, expected_ms, "{answers_ms:?} of {node_count}");
         }
         let answers = futures::stream::iter([0, 0]).chain(futures::stream::pending());
-        assert!(tokio::time::timeout(MAX_CORRECTING_CHECK_DURATION, collect_answers(answers, 4)).await.is_ok());
+        assert!(tokio::time::timeout(MAX_CORRECTING_CHECK_DURATION, collect_answers(answers, 0, 4)).await.is_ok());
+    }
+
+    #[test]
+    fn half_of_the_store_nodes_never_correct_the_system_clock() {
+        for leads_ms in [[7_200_000, 7_200_000], [4_000, 8_000]] {
+            let system_ms = SystemClock.now_ms() as i64;
+            let clock = CheckedClock::new(system_ms);
+            clock.apply_answers(&leads_ms.map(|lead_ms| system_ms + lead_ms), 4, Duration::ZERO);
+            assert!(clock.now_ms() <= SystemClock.now_ms(), "the clock follows {leads_ms:?}");
+        }
     }
 
     #[test]
