@@ -106,7 +106,8 @@ Debug builds at five times the capacity for 6 s, with a retry timeout of 20 s an
 
 The second was committed first. Over 1% of the later calls still fell behind the backlog, probably because they had once been delayed for over 1 s.
 
-**Cost.** A backlog drains at a sixth of the throughput while new calls use the rest. So a long, mild overload fails more calls at their retry timeout than the oldest-first order did, and so can a fixed number of callers whose calls would take over 10 s in order. That was not measured.
+**Cost.** A backlog drains at a sixth of the throughput while new calls use the rest. So a long, mild overload fails more calls at their retry timeout than the oldest-first order did.
+[A fixed number of callers](bug-fixed-callers-time-out-in-the-throttle.md) did too, and now goes in order.
 
 ## What did not work
 

@@ -83,6 +83,16 @@ def test_call_that_has_waited_for_seconds_still_precedes_an_older_backlog() -> N
     assert calls.end_attempts(2) == ["delayed", "backlog"]
 
 
+def test_fixed_number_of_callers_waits_little_longer_than_in_order() -> None:
+    calls = Calls()
+    # At 60 departures a second, a call waits for 18 s in order.
+    assert not any(calls.add_call("0", 0) for _ in range(1_080))
+    for _ in range(4_000):
+        calls.now += 1 / 60
+        assert calls.now - float(calls.end_attempts(1)[0]) < 24
+        calls.add_call(str(calls.now), calls.now)
+
+
 @pytest.mark.parametrize("scope", ["shard", "session"])
 def test_calls_of_a_full_session_or_shard_occupy_no_slot_of_their_process(scope: str) -> None:
     calls = Calls(scope)

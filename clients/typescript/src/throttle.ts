@@ -23,6 +23,11 @@ const IDLE_TIMEOUT_MS = 2_000;
 const MAX_NEW_CALL_AGE_MS = 100;
 // One in this many slots goes to the oldest waiter, so that none starves.
 const OLDEST_CALL_INTERVAL = 6;
+// A queue's arrivals are compared with its grants over periods of at least this many grants and this duration.
+const MIN_PERIOD_GRANT_COUNT = 128;
+const MIN_PERIOD_DURATION_MS = 1_000;
+// A queue is steady if its arrivals differ from its grants by less than the grants divided by this.
+const STEADY_DIVISOR = 8;
 
 export type Scope = (typeof SCOPES)[number];
 /** What identifies the process, the shard and the session of an attempt. */
@@ -56,6 +61,27 @@ function findLaterWaiter(waiters: readonly Slot[], time: number): number {
   return start;
 }
 
+/**
+ * Tells a queue that neither grows nor drains, as with a fixed number of callers. All slots then go to the oldest waiter,
+ * since each call that overtakes is followed by another, and the backlog would time out.
+ */
+class QueueTrend {
+  arrivalCount = 0;
+  /** In the previous period. */
+  isSteady = false;
+  #grantCount = 0;
+
+  constructor(private periodStartedAt: number) {}
+
+  recordGrant(now: number): void {
+    this.#grantCount++;
+    if (this.#grantCount >= MIN_PERIOD_GRANT_COUNT && now - this.periodStartedAt >= MIN_PERIOD_DURATION_MS) {
+      this.isSteady = Math.abs(this.arrivalCount - this.#grantCount) < this.#grantCount / STEADY_DIVISOR;
+      [this.periodStartedAt, this.arrivalCount, this.#grantCount] = [now, 0, 0];
+    }
+  }
+}
+
 /** It has waiters only while it is full, so a departure always follows. */
 class Window {
   limit = INITIAL_LIMIT;
@@ -64,8 +90,11 @@ class Window {
   readonly #waiters: Slot[] = [];
   /** The slots granted since the last turn of the oldest waiter. */
   #grantCount = 0;
+  readonly #trend: QueueTrend;
 
-  constructor(public lastRefusedAt: number) {}
+  constructor(public lastRefusedAt: number) {
+    this.#trend = new QueueTrend(lastRefusedAt);
+  }
 
   isIdle(now: number): boolean {
     return now - this.lastRefusedAt > IDLE_TIMEOUT_MS && this.#waiters.length === 0;
@@ -77,6 +106,7 @@ class Window {
       this.#occupySlot(slot);
     } else {
       this.#waiters.splice(findLaterWaiter(this.#waiters, startedAt), 0, slot);
+      this.#trend.arrivalCount++;
     }
     return slot;
   }
@@ -101,10 +131,11 @@ class Window {
   #grantSlots(now: number): void {
     while (this.#waiters.length > 0 && this.inFlightCount < this.limit) {
       const grantCount = (this.#grantCount + 1) % OLDEST_CALL_INTERVAL;
-      const slot = grantCount ? this.#popNewWaiter(now) : this.#popOldestWaiter();
+      const slot = grantCount === 0 || this.#trend.isSteady ? this.#popOldestWaiter() : this.#popNewWaiter(now);
       const { notify } = slot;
       if (notify) {
         this.#grantCount = grantCount;
+        this.#trend.recordGrant(now);
         this.#occupySlot(slot);
         notify();
       }

@@ -71,6 +71,17 @@ test("a call that has waited for seconds still precedes an older backlog", () =>
   assert.deepEqual(calls.endAttempts(2), ["delayed", "backlog"]);
 });
 
+test("a fixed number of callers waits little longer than in order", () => {
+  const calls = new Calls();
+  // At 60 departures a second, a call waits for 18 s in order.
+  calls.addCalls(1_080, "0", 0);
+  for (let index = 0; index < 4_000; index++) {
+    calls.now += 1_000 / 60;
+    assert.ok(calls.now - Number(calls.endAttempts(1)[0]) < 24_000);
+    calls.addCalls(1, String(calls.now), calls.now);
+  }
+});
+
 test("calls of a full session or shard occupy no slot of their process", () => {
   for (const scope of ["shard", "session"] as const) {
     const calls = new Calls(scope);

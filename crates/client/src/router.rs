@@ -37,7 +37,7 @@ pub(crate) struct Router {
     given_endpoints: Vec<Arc<Endpoint>>,
     next_endpoint_index: AtomicUsize,
     table: RwLock<Table>,
-    sequences: ShardSequences,
+    sequences: Arc<ShardSequences>,
     next_map_fetch_at: Mutex<Instant>,
 }
 
@@ -72,7 +72,7 @@ impl Router {
             cluster,
             next_endpoint_index: 0.into(),
             table: Table { map_version: 0, members: HashMap::new(), owners: vec![None; SLOT_COUNT] }.into(),
-            sequences: ShardSequences::default(),
+            sequences: Arc::default(),
             next_map_fetch_at: Instant::now().into(),
         }))
     }
@@ -197,8 +197,8 @@ impl Router {
     }
 
     /// Returns a recent sequence of the shard of `session`, which it fetches from `source` if that is due.
-    pub async fn find_sequence(&self, source: &Arc<Endpoint>, session: &str) -> u64 {
-        self.sequences.refresh_if_due(|timeout| self.fetch_sequences(source.clone(), timeout)).await;
+    pub async fn find_sequence(self: &Arc<Self>, source: &Arc<Endpoint>, session: &str) -> u64 {
+        self.sequences.refresh_if_due(|timeout| self.clone().fetch_sequences(source.clone(), timeout)).await;
         self.sequences.get_sequence(compute_slot(session))
     }
 
@@ -209,7 +209,7 @@ impl Router {
         [xxh3_64(endpoint.url.as_bytes()), shard as u64, xxh3_64(session.as_bytes())]
     }
 
-    async fn fetch_sequences(&self, mut source: Arc<Endpoint>, timeout: Duration) -> Option<SlotMap> {
+    async fn fetch_sequences(self: Arc<Self>, mut source: Arc<Endpoint>, timeout: Duration) -> Option<SlotMap> {
         for attempt_index in 0..FETCH_ATTEMPT_COUNT {
             let fetch = self.fetch_json(&source, SEQUENCES_PATH, timeout, attempt_index > 0);
             if let Ok(Some(map)) = tokio::time::timeout(timeout, fetch).await {

@@ -3,6 +3,7 @@
 //! An older one is safe too. But if it precedes a delete and the first reply is lost, the client cannot tell whether that
 //! attempt ran before the delete, and must fail the write.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -31,15 +32,19 @@ struct State {
     sequences: Vec<u64>,
     started_at: Option<Instant>,
     finished_at: Option<Instant>,
-    /// Of the fetch in progress. Its caller may have dropped it.
+    /// Of the fetch in progress. Its runtime may have shut down.
     deadline: Option<Instant>,
 }
 
 impl ShardSequences {
-    /// `fetch` gets the timeout of each of its attempts.
-    pub async fn refresh_if_due<F: Future<Output = Option<SlotMap>>>(&self, fetch: impl FnOnce(Duration) -> F) {
+    /// `fetch` gets the timeout of each of its attempts. It runs in a task, because its caller may be dropped or not be polled.
+    pub async fn refresh_if_due<F>(self: &Arc<Self>, fetch: impl FnOnce(Duration) -> F)
+    where
+        F: Future<Output = Option<SlotMap>> + Send + 'static,
+    {
         if let Some(timeout) = self.start_fetch_if_due() {
-            self.finish_fetch(Box::pin(fetch(timeout)).await);
+            let (sequences, reply) = (self.clone(), Box::pin(fetch(timeout)));
+            _ = tokio::spawn(async move { sequences.finish_fetch(reply.await) }).await;
         } else if self.get_awaited_deadline().is_some() {
             Box::pin(self.wait_for_fetch()).await;
         }
@@ -99,13 +104,16 @@ fn is_older(time: Option<Instant>, age: Duration) -> bool {
 mod tests {
     use std::sync::atomic::{AtomicU32, Ordering};
 
+    use futures::FutureExt;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn burst_of_writes_shares_one_fetch_and_awaits_it() {
-        let (sequences, fetch_count) = (ShardSequences::default(), AtomicU32::new(0));
-        let fetch = async |_| {
-            fetch_count.fetch_add(1, Ordering::Relaxed);
+        static FETCH_COUNT: AtomicU32 = AtomicU32::new(0);
+        let sequences = Arc::new(ShardSequences::default());
+        let fetch = |_| async {
+            FETCH_COUNT.fetch_add(1, Ordering::Relaxed);
             tokio::time::sleep(Duration::from_millis(1)).await;
             Some(SlotMap { sequences: vec![7], ..SlotMap::default() })
         };
@@ -114,6 +122,20 @@ mod tests {
             sequences.get_sequence(0)
         };
         assert_eq!(futures::future::join_all((0..20).map(find_sequence)).await, [7; 20]);
-        assert_eq!(fetch_count.into_inner(), 1);
+        assert_eq!(FETCH_COUNT.load(Ordering::Relaxed), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fetch_of_a_dropped_write_serves_the_next_one() {
+        let sequences = Arc::new(ShardSequences::default());
+        let fetch = |_| async {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            Some(SlotMap { sequences: vec![7], ..SlotMap::default() })
+        };
+        assert!(sequences.refresh_if_due(fetch).now_or_never().is_none());
+        let started_at = tokio::time::Instant::now();
+        sequences.refresh_if_due(fetch).await;
+        assert_eq!(sequences.get_sequence(0), 7);
+        assert!(started_at.elapsed() < FETCH_TIMEOUT);
     }
 }

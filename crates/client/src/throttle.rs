@@ -29,6 +29,11 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_NEW_CALL_AGE: Duration = Duration::from_millis(100);
 /// One in this many slots goes to the oldest waiter, so that none starves.
 const OLDEST_CALL_INTERVAL: u32 = 6;
+/// A queue's arrivals are compared with its grants over periods of at least this many grants and this duration.
+const MIN_PERIOD_GRANT_COUNT: u32 = 128;
+const MIN_PERIOD_DURATION: Duration = Duration::from_secs(1);
+/// A queue is steady if its arrivals differ from its grants by less than the grants divided by this.
+const STEADY_DIVISOR: u32 = 8;
 
 /// What has refused a request, from the widest to the narrowest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -70,6 +75,31 @@ struct Window {
     last_refused_at: Instant,
     /// The slots granted since the last turn of the oldest waiter.
     grant_count: u32,
+    trend: QueueTrend,
+}
+
+/// Tells a queue that neither grows nor drains, as with a fixed number of callers. All slots then go to the oldest waiter,
+/// since each call that overtakes is followed by another, and the backlog would time out.
+struct QueueTrend {
+    period_started_at: Instant,
+    arrival_count: u32,
+    grant_count: u32,
+    /// In the previous period.
+    is_steady: bool,
+}
+
+impl QueueTrend {
+    fn new(now: Instant) -> Self {
+        Self { period_started_at: now, arrival_count: 0, grant_count: 0, is_steady: false }
+    }
+
+    fn record_grant(&mut self, now: Instant) {
+        self.grant_count += 1;
+        if self.grant_count >= MIN_PERIOD_GRANT_COUNT && now - self.period_started_at >= MIN_PERIOD_DURATION {
+            let is_steady = self.arrival_count.abs_diff(self.grant_count) < self.grant_count / STEADY_DIVISOR;
+            *self = Self { is_steady, ..Self::new(now) };
+        }
+    }
 }
 
 /// The slots of one attempt in its windows. Dropping it frees them.
@@ -168,6 +198,7 @@ impl Permit<'_> {
             }
             let (sender, receiver) = oneshot::channel();
             window.waiters.insert(position, sender);
+            window.trend.arrival_count = window.trend.arrival_count.saturating_add(1);
             (0..index).for_each(|index| self.release_slot(state, index, now, 0.0));
             return Some(receiver);
         }
@@ -216,6 +247,7 @@ impl Window {
             waiters: BTreeMap::new(),
             last_refused_at: now,
             grant_count: 0,
+            trend: QueueTrend::new(now),
         }
     }
 
@@ -247,12 +279,13 @@ impl Window {
         while !self.is_full() {
             let grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL;
             let find_new_call = || self.waiters.range((now.checked_sub(MAX_NEW_CALL_AGE)?, 0)..).next();
-            let waiter = match grant_count {
-                0 => self.waiters.first_key_value(),
-                _ => find_new_call().or_else(|| self.waiters.last_key_value()),
+            let waiter = match grant_count == 0 || self.trend.is_steady {
+                true => self.waiters.first_key_value(),
+                false => find_new_call().or_else(|| self.waiters.last_key_value()),
             };
             let Some((&position, _)) = waiter else { return };
             self.grant_count = grant_count;
+            self.trend.record_grant(now);
             self.occupy_slot(position.1, now);
             _ = self.waiters.remove(&position).map(|sender| sender.send(()));
         }
@@ -367,6 +400,22 @@ mod tests {
                 advance(Duration::from_millis(50)).await;
             }
             assert!(timely_count >= min_timely_count, "{timely_count} at {arrival_count} arrivals a tick");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fixed_number_of_callers_waits_little_longer_than_in_order() {
+        let throttle = create_throttle_without_expiry();
+        let mut calls = Calls::fill_window(&throttle, OverloadScope::Process);
+        // Each tick of 100 ms has 6 departures, so a call waits for 180 ticks in order. Its id is the tick of its arrival.
+        (0..1_080).for_each(|_| _ = calls.add_call(0, TARGETS, Some(Instant::now())));
+        for tick in 0..400 {
+            for _ in 0..6 {
+                calls.end_attempt();
+                calls.add_call(tick, TARGETS, Some(Instant::now()));
+            }
+            assert!(calls.waiting.iter().all(|(id, _)| tick - id < 240), "a call has waited for 24 s");
+            advance(Duration::from_millis(100)).await;
         }
     }
 

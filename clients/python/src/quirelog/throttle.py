@@ -29,6 +29,11 @@ IDLE_TIMEOUT_S = 2.0
 MAX_NEW_CALL_AGE_S = 0.1
 # One in this many slots goes to the oldest waiter, so that none starves.
 OLDEST_CALL_INTERVAL = 6
+# A queue's arrivals are compared with its grants over periods of at least this many grants and this duration.
+MIN_PERIOD_GRANT_COUNT = 128
+MIN_PERIOD_DURATION_S = 1.0
+# A queue is steady if its arrivals differ from its grants by less than the grants divided by this.
+STEADY_DIVISOR = 8
 
 # The URL, the shard and the session of an attempt, in the order of `SCOPES`.
 Targets = tuple[str, int, str]
@@ -56,10 +61,32 @@ def get_start_time(slot: Slot) -> float:
 
 
 @dataclass(slots=True)
+class QueueTrend:
+    """Tells a queue that neither grows nor drains, as with a fixed number of callers.
+
+    All slots then go to the oldest waiter, since each call that overtakes is followed by another, and the backlog would
+    time out.
+    """
+
+    period_started_at: float
+    arrival_count: int = 0
+    grant_count: int = 0
+    # In the previous period.
+    is_steady: bool = False
+
+    def record_grant(self, now: float) -> None:
+        self.grant_count += 1
+        if self.grant_count >= MIN_PERIOD_GRANT_COUNT and now - self.period_started_at >= MIN_PERIOD_DURATION_S:
+            self.is_steady = abs(self.arrival_count - self.grant_count) < self.grant_count / STEADY_DIVISOR
+            self.period_started_at, self.arrival_count, self.grant_count = now, 0, 0
+
+
+@dataclass(slots=True)
 class Window:
     """It has waiters only while it is full, so a departure always follows."""
 
     last_refused_at: float
+    trend: QueueTrend
     limit: float = INITIAL_LIMIT
     in_flight_count: int = 0
     # Sorted by `started_at`. A slot that no longer waits is skipped.
@@ -82,9 +109,11 @@ class Window:
         slot.notify, slot.is_in_flight = None, False
         while self.waiters and not self.is_full():
             grant_count = (self.grant_count + 1) % OLDEST_CALL_INTERVAL
-            next_slot = self._pop_new_waiter(now) if grant_count else self._pop_oldest_waiter()
+            prefers_oldest = grant_count == 0 or self.trend.is_steady
+            next_slot = self._pop_oldest_waiter() if prefers_oldest else self._pop_new_waiter(now)
             if notify := next_slot.notify:
                 self.grant_count = grant_count
+                self.trend.record_grant(now)
                 self.occupy_slot(next_slot)
                 notify()
 
@@ -122,7 +151,8 @@ class Throttle:
         """Opens a window for the target of `scope`, or keeps it open."""
         with self.lock:
             now = self.get_time()
-            self.windows.setdefault((scope, targets[SCOPES.index(scope)]), Window(now)).last_refused_at = now
+            key = scope, targets[SCOPES.index(scope)]
+            self.windows.setdefault(key, Window(now, QueueTrend(now))).last_refused_at = now
 
 
 class Permit:
@@ -151,6 +181,7 @@ class Permit:
                     window.occupy_slot(slot)
                     continue
                 bisect.insort(window.waiters, slot, key=get_start_time)
+                window.trend.arrival_count += 1
                 for scope in SCOPES[:index]:
                     if wider_slot := self._slots.pop(scope, None):
                         wider_slot.window.release_slot(wider_slot, now)
