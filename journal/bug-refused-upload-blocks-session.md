@@ -20,4 +20,7 @@ A slow request that is not refused has no new limit. A timeout on the whole uplo
 
 The tests are `staged_commit_fails_after_the_demand_timeout_if_bulk_storage_is_silent`, `repeats_of_a_failed_staged_commit_fail_within_a_second_until_the_outage_ends` and `repeat_of_a_failed_staged_commit_passes_once_a_slow_link_has_answered`.
 
+The first version repeated the upload only after that probe's answer, and the probe was a HEAD, whose 404 the store confirms with a GET. A model tester found that a step of 20 MB then took 50 s instead of 26 s at a latency of 6 s, and never committed at 7.5 s.
+The probe is now one GET, and runs beside the repeated attempt. The test is `probe_does_not_delay_the_upload_of_a_step_on_a_slow_link`.
+
 **Limit.** The first attempt cannot tell an outage from a slow link, and the other steps must follow its commit. A bucket that answers the probe but refuses uploads costs 15 s for each attempt.

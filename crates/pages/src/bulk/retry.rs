@@ -19,6 +19,7 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use quirelog_format::{FormatError, PackId, SessionUid, Tier};
 use quirelog_random::Backoff;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::admission::{Admission, Permit};
@@ -37,7 +38,7 @@ const MIN_BYTES_PER_SECOND: f64 = 512.0 * 1024.0;
 const MAX_BUFFERED_BYTES: u64 = 4 << 20;
 /// A repeated attempt whose timeout exceeds this multiple of `attempt_timeout` needs a probe.
 const MAX_UNPROBED_TIMEOUT_FACTOR: u32 = 3;
-/// No object has this key. Any answer to a HEAD of it shows that bulk storage responds.
+/// No object has this key. Any answer to a GET of it shows that bulk storage responds. A HEAD would take two round trips.
 pub(super) const PROBE_KEY: &str = "v1/probe";
 
 #[derive(Clone, Copy)]
@@ -113,8 +114,15 @@ impl RequestRunner {
             Priority::Scan | Priority::Prefetch => self.config.scan_timeout,
             Priority::Maintenance => self.config.maintenance_timeout,
         };
-        let started_at = Instant::now();
-        let result = timeout(limit, self.retry_request(request, started_at + limit, send)).await.unwrap_or_else(|_| {
+        let (started_at, probe_request) = (Instant::now(), Notify::new());
+        let attempts = async {
+            tokio::select! {
+                biased;
+                result = self.retry_request(request, started_at + limit, &probe_request, send) => result,
+                error = self.detect_outage(request, &probe_request) => Err(error),
+            }
+        };
+        let result = timeout(limit, attempts).await.unwrap_or_else(|_| {
             Err(PackError::BulkUnavailable(format!("{} did not finish within {limit:?}", request.operation)))
         });
         if !self.records_metrics {
@@ -133,6 +141,7 @@ impl RequestRunner {
         &self,
         request: Request,
         deadline: Instant,
+        probe_request: &Notify,
         send: impl Fn() -> F,
     ) -> Result<T, PackError>
     where
@@ -195,11 +204,10 @@ impl RequestRunner {
                 (AttemptError::Corrupt(_), _) => corrupt_count += 1,
                 (AttemptError::Timeout(_), _) => {
                     attempt_timeout = attempt_timeout.saturating_mul(2);
-                    // The probe's timeout then starts sooner, which shortens the steps' wait in an outage.
-                    let delays_steps =
-                        request.priority == Priority::Maintenance && self.step_waits.has_wait(request.uid);
-                    let needs_probe =
-                        delays_steps || attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
+                    if request.priority == Priority::Maintenance && self.step_waits.has_wait(request.uid) {
+                        probe_request.notify_one();
+                    }
+                    let needs_probe = attempt_timeout > self.config.attempt_timeout * MAX_UNPROBED_TIMEOUT_FACTOR;
                     if needs_probe && timeout(self.config.demand_timeout, self.wait_for_response()).await.is_err() {
                         return Err(PackError::BulkUnavailable(describe()));
                     }
@@ -257,11 +265,26 @@ impl RequestRunner {
             && self.step_waits.get_stall_duration(request.uid).min(started_at.elapsed()) >= self.config.demand_timeout
     }
 
+    /// Probes beside the attempts after each `probe_request`, and returns once a probe has timed out. That shortens the steps'
+    /// wait in an outage, and does not delay the attempts on a slow link.
+    async fn detect_outage(&self, request: Request, probe_request: &Notify) -> PackError {
+        loop {
+            probe_request.notified().await;
+            let probe_timeout = self.config.demand_timeout;
+            if timeout(probe_timeout, self.wait_for_response()).await.is_err() {
+                let operation = request.operation;
+                return PackError::BulkUnavailable(format!(
+                    "{operation} timed out, and so did a probe of {probe_timeout:?}"
+                ));
+            }
+        }
+    }
+
     /// Sends probes until one is answered. The earlier ones stay in flight, because the latency may exceed their interval.
     async fn wait_for_response(&self) {
         let (path, mut probes) = (Path::from(PROBE_KEY), FuturesUnordered::new());
         loop {
-            probes.push(self.store.head(&path));
+            probes.push(self.store.get(&path).map(drop));
             if timeout(self.config.attempt_timeout / 2, probes.next()).await.is_ok() {
                 return;
             }
@@ -322,6 +345,7 @@ mod tests {
     use std::cell::Cell;
 
     use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
     use super::*;
 
@@ -349,6 +373,18 @@ mod tests {
             assert_eq!(count_requests_of_large_read(&runner, latency).await, expected_count);
             assert_eq!(runner.estimate_max_latency(), 2 * latency);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn probe_does_not_delay_the_upload_of_a_step_on_a_slow_link() {
+        let (config, latency) = (BulkConfig::default(), Duration::from_millis(7_500));
+        let max_duration = config.attempt_timeout + config.max_retry_delay.min(latency / 2) + latency;
+        let store =
+            ThrottledStore::new(InMemory::new(), ThrottleConfig { wait_get_per_call: latency, ..Default::default() });
+        let runner = RequestRunner::without_metrics(Arc::new(store), config);
+        let (_wait, started_at) = (runner.step_waits.register_wait(SessionUid::default()), Instant::now());
+        runner.run_operation("put", Priority::Maintenance, 0, || sleep(latency).map(Ok)).await.unwrap();
+        assert!(started_at.elapsed() <= max_duration, "the upload took {:?}", started_at.elapsed());
     }
 
     /// All of these reads begin with the initial delay, and exceed it.

@@ -36,7 +36,7 @@ impl UploadProbe {
         self.record_failure();
         let (state, store) = (self.clone(), store.clone());
         let probe = tokio::spawn(async move {
-            let reply = timeout(probe_timeout, store.head(&Path::from(PROBE_KEY))).await;
+            let reply = timeout(probe_timeout, store.get(&Path::from(PROBE_KEY))).await;
             // S3 denies the request for an absent key unless the credentials may list the bucket.
             let is_answered = matches!(reply, Ok(Ok(_) | Err(NotFound { .. } | PermissionDenied { .. })));
             state.0.lock().take_if(|_| is_answered);

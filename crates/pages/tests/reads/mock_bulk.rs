@@ -149,7 +149,7 @@ impl ObjectStore for MockBulk {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         let Some(GetRange::Bounded(range)) = options.range.clone() else {
-            let is_pack = !["/meta/", "/backup/"].iter().any(|part| path.as_ref().contains(part));
+            let is_pack = !["/meta/", "/backup/", "/probe"].iter().any(|part| path.as_ref().contains(part));
             assert!(options.head || !is_pack, "every GET of a pack has a range");
             self.drop_request_in_outage().await;
             return self.objects.get_opts(path, options).await;
