@@ -1,6 +1,7 @@
 //! The protocol of interactive transactions. Node 1 owns session `a`, and node 0 forwards to it.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use quirelog::server::Limits;
@@ -394,6 +395,30 @@ async fn first_runs_take_the_lock_after_conflicts_in_a_row_until_an_overtaken_on
         let step_timeout = Duration::from_millis(if expected_status.is_some() { 30_000 } else { 300 });
         assert_eq!(run_transaction(sql, step_timeout).await, expected_status);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn validation_that_exceeds_the_inline_budget_counts_as_one_conflict() {
+    // It is slow only in its validation, when `items` has a row.
+    const SLOW_COUNT: &str = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n \
+        WHERE i < (SELECT count(*) * 1000000 FROM items)) SELECT count(*) FROM n";
+    const MAX_LOCK_DURATION: Duration = Duration::from_secs(5);
+    let (_cluster, api) = start_cluster_with(|limits| limits.rerun_lock_timeout = Duration::from_secs(60)).await;
+    let session_count = AtomicU32::new(0);
+    // After two conflicts the step would always wait for the next transaction's lock. A slow step only needs another attempt.
+    wait_until(async || {
+        let session = format!("session-{}", session_count.fetch_add(1, Ordering::Relaxed));
+        api.transact(&session, &["CREATE TABLE items(value)"]).await.expect_ok();
+        let [mut first, mut second] = [(); 2].map(|()| Transaction::new(&api, &session, Some(0)));
+        first.execute(&[SLOW_COUNT]).await;
+        api.transact(&session, &[INSERT]).await.expect_ok();
+        first.commit(&[INSERT]).await.expect_error(409, "transaction_conflict");
+        let started_at = Instant::now();
+        second.execute(&[COUNT]).await;
+        api.transact(&session, &[INSERT]).await.expect_ok();
+        started_at.elapsed() < MAX_LOCK_DURATION
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -122,7 +122,7 @@ impl InteractiveTransaction {
             self.has_conflicted = Some(error.is_some());
             return write_without_sql(get_rollback_result(error), body);
         }
-        let mut is_result_taken = true;
+        let (mut is_result_taken, mut has_conflicted) = (true, None);
         let is_overtaken = !is_validated && !self.log.is_empty();
         let attempt = execution.run(view, lock, |source, limits| {
             let (suspended, needs_replay) = self.take_suspended(&source, limits).map_err(SqliteError::widen)?;
@@ -130,12 +130,8 @@ impl InteractiveTransaction {
             let database = &session.executor.database;
             let commit = database.commit_suspended(suspended, source, limits, run_sql, |transaction, result| {
                 let mut step = execution.create_step(transaction.reborrow(), view, session.summary());
-                let is_conflict =
-                    matches!(&result, Err(Undo::Failed(error)) if error.code == ErrorCode::TransactionConflict);
-                self.has_conflicted = Some(is_conflict);
-                if is_overtaken {
-                    session.optimistic_runs.record_attempt(!is_conflict);
-                }
+                has_conflicted =
+                    Some(matches!(&result, Err(Undo::Failed(error)) if error.code == ErrorCode::TransactionConflict));
                 step.has_transaction_written = matches!(result, Ok((_, true)));
                 step.transaction_result = Some(match result {
                     Ok((results, _)) => Ok(results),
@@ -148,6 +144,13 @@ impl InteractiveTransaction {
             });
             commit.map(|((value, summary), write_set)| (value, write_set, summary))
         });
+        // A run that a page miss or the inline budget has interrupted says nothing about a conflict.
+        if let (Ok(Ok(_)), Some(is_conflict)) = (&attempt, has_conflicted) {
+            self.has_conflicted = has_conflicted;
+            if is_overtaken {
+                session.optimistic_runs.record_attempt(!is_conflict);
+            }
+        }
         if is_result_taken || !matches!(attempt, Ok(Ok(Ok(_)))) {
             return attempt;
         }

@@ -183,6 +183,15 @@ mod tests {
         }
     }
 
+    /// See journal/contended-transactions.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the function of 6 s has not committed")]
+    async fn known_issue_function_of_over_five_seconds_commits_beside_conflicting_batches() {
+        let session = BusySession::default();
+        let call = timeout(Duration::from_secs(3_600), session.run_until_commit(Duration::from_secs(6)));
+        call.await.expect("the function of 6 s has not committed");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn fast_function_commits_quickly_beside_slow_ones_that_keep_conflicting() {
         for (count, pause_s) in [(3, 2), (10, 2), (3, 6)] {
