@@ -11,6 +11,11 @@ With the same sessions hot, 8 of 211 did, and with the default limit none. At th
 
 **Test.** `due_sessions_that_wait_for_bulk_storage_do_not_fill_the_table_of_open_sessions`.
 
-**Cost.** In that state the timers of closed hot sessions are late too, unless a request opens them. To avoid that, the list of due sessions would have to say which are offloaded.
-That changes a reply of the store nodes, and was not built. Closing a session whose task waits for the bucket was rejected by argument: the shard would list it again at once, and each open is a logged command.
-The expected failure is `known_issue_timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage`.
+**Hot sessions.** In that state the timers of closed hot sessions were late too. Above that limit, a wake-up now asks the shard whether the session has packs in bulk storage, and opens one without up to 1.75 times the option.
+The answer is kept while the session stays listed, so each costs one query, and no reply of the store nodes changes. `ListWaking` has no session ids, and a match by wake time fails when thousands share a deadline.
+Closing a session whose task waits for the bucket was rejected by argument: the shard would list it again at once, and each open is a logged command.
+The test is `timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage`.
+
+**Cost.** Requests are sure of an eighth of the table instead of a quarter.
+
+**Open,** by reading: a listing has the earliest 65,536 due sessions of a process in a shard, and cannot be continued. So more than that hide the later ones. A cursor needs a new query. No test opens that many sessions.

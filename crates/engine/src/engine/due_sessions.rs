@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use quirelog_format::{SessionId, ShardId, get_generation};
 use quirelog_protocol::heartbeat::ShardNotice;
 use quirelog_protocol::shard::{DueSession, Query, Reply, ShardSequence};
@@ -25,6 +26,10 @@ const MIN_DUE_LIMIT: u32 = 1_024;
 const MAX_DUE_LIMIT: u32 = 65_536;
 /// Sessions of all shards that are being opened for a wake-up.
 const WAKE_CONCURRENCY: usize = 128;
+/// Above this percentage of `max_open_sessions`, a wake-up opens no session that has bulk packs.
+const MAX_BULK_WAKE_PERCENT: usize = 150;
+/// Above this percentage it opens none. Requests are refused at 200.
+const MAX_HOT_WAKE_PERCENT: usize = 175;
 /// Sessions of one shard that are being opened for maintenance.
 const MAINTENANCE_OPEN_CONCURRENCY: usize = 4;
 /// After this, the rest of a shard's list of sessions that need maintenance is replaced with a newer list.
@@ -44,7 +49,8 @@ impl Engine {
     /// Opens and wakes the sessions that are due now. A background task does the same periodically.
     pub async fn wake_due_sessions(self: &Arc<Self>) -> Result<()> {
         for shard in self.list_shards() {
-            wake_sessions(self, &list_due_sessions(self, shard, self.clock.now_ms()).await?.0, 0).await;
+            let (due_sessions, _) = list_due_sessions(self, shard, self.clock.now_ms()).await?;
+            wake_sessions(self, &due_sessions, 0, &mut BTreeSet::new()).await;
         }
         Ok(())
     }
@@ -73,7 +79,7 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
     let idle_interval_ms = IDLE_POLL_INTERVAL.as_millis() as u64;
     let mut ticks = interval_at(started_at + engine.config.due_poll_interval, engine.config.due_poll_interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-    let (mut last_listing, mut closed_ids) = (None::<Listing>, BTreeSet::new());
+    let (mut last_listing, mut closed_ids, mut bulk_ids) = (None::<Listing>, BTreeSet::new(), BTreeSet::new());
     loop {
         let idle_period = (ticks.tick().await - started_at).as_millis() as u64 / idle_interval_ms;
         let (now_ms, assignment_version) =
@@ -113,7 +119,7 @@ pub async fn watch_due_sessions(engine: Arc<Engine>, shard: ShardId, started_at:
         if maintenance.is_empty() && !maintained_ids.is_empty() {
             maintenance.spawn(request_maintenance(engine.clone(), shard, maintained_ids));
         }
-        wake_sessions(&engine, &due_sessions, next_tick_ms).await;
+        wake_sessions(&engine, &due_sessions, next_tick_ms, &mut bulk_ids).await;
     }
 }
 
@@ -137,8 +143,15 @@ async fn list_due_sessions(engine: &Engine, shard: ShardId, until_ms: u64) -> Re
     }
 }
 
-/// Wakes the sessions that are due, and the closed ones that become due up to `until_ms`.
-async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_ms: u64) {
+/// Wakes the sessions that are due, and the closed ones that become due up to `until_ms`. `bulk_ids` are those with bulk
+/// packs that the previous call left closed, so the shard is asked about each only once.
+async fn wake_sessions(
+    engine: &Arc<Engine>,
+    due_sessions: &[DueSession],
+    until_ms: u64,
+    bulk_ids: &mut BTreeSet<SessionId>,
+) {
+    let (previous_bulk_ids, bulk_ids) = (&std::mem::take(bulk_ids), &Mutex::new(bulk_ids));
     let wake_ups = stream::iter(due_sessions).for_each_concurrent(WAKE_CONCURRENCY, |due| async move {
         let Some(wake_at_ms) = due.wake_at_ms else { return };
         if let delay_ms @ 1.. = wake_at_ms.saturating_sub(engine.clock.now_ms()) {
@@ -149,11 +162,23 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_
             sleep(Duration::from_millis(delay_ms).min(engine.config.due_poll_interval)).await;
         }
         let _permit = engine.pacing.wake_permits.acquire().await;
-        // A due session stays open while it waits for bulk storage, so wake-ups leave a part of the table to requests.
-        let max_open_count = engine.config.max_open_sessions + engine.config.max_open_sessions / 2;
+        // A due session stays open while it waits for bulk storage, so such sessions leave a part of the table to hot ones,
+        // and all leave a part to requests.
+        let exceeds_percent =
+            |percent| engine.sessions.count_sessions() > engine.config.max_open_sessions * percent / 100;
         let was_open = engine.sessions.contains(&due.session);
-        if engine.sessions.count_sessions() > max_open_count && !was_open {
-            return;
+        if !was_open && exceeds_percent(MAX_BULK_WAKE_PERCENT) {
+            let has_bulk_packs = match previous_bulk_ids.contains(&due.session) {
+                true => Some(true),
+                false if exceeds_percent(MAX_HOT_WAKE_PERCENT) => None,
+                false => check_bulk_packs(engine, &due.session).await,
+            };
+            if has_bulk_packs == Some(true) {
+                bulk_ids.lock().insert(due.session.clone());
+            }
+            if has_bulk_packs != Some(false) || exceeds_percent(MAX_HOT_WAKE_PERCENT) {
+                return;
+            }
         }
         match engine.open_unmarked_session(&due.session, false).await {
             Ok(session) if was_open => {
@@ -168,6 +193,14 @@ async fn wake_sessions(engine: &Arc<Engine>, due_sessions: &[DueSession], until_
         }
     });
     wake_ups.await;
+}
+
+/// Returns whether a pack of the closed session `id` is only in bulk storage, or `None` if its shard does not answer.
+async fn check_bulk_packs(engine: &Engine, id: &SessionId) -> Option<bool> {
+    match engine.store.query(engine.find_shard(id), Query::GetSession(id.clone())).await {
+        Ok(Reply::Status(status)) => Some(status.manifest.packs.iter().any(|pack| pack.tier.has_object())),
+        _ => None,
+    }
 }
 
 /// A shard lists every open, offloaded session that has committed, for its return to the hot tier. One that is open only for

@@ -227,10 +227,8 @@ async fn due_sessions_that_wait_for_bulk_storage_do_not_fill_the_table_of_open_s
     }
 }
 
-/// See journal/bug-due-sessions-filled-the-session-table.md.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the hot session's timer is late")]
-async fn known_issue_timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage() {
+async fn timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for_bulk_storage() {
     const SLEEP_MS: u64 = 300_000;
     let mut cluster = Cluster::start(1).await;
     let (api, mut epochs) = (cluster.api(0), Vec::new());
@@ -259,8 +257,7 @@ async fn known_issue_timer_of_a_closed_hot_session_expires_while_offloaded_ones_
     })
     .await;
     cluster.clock.offset_ms.store(10 * SLEEP_MS, Ordering::Relaxed);
-    let wait_for_step = wait_until(async || api.get_status("hot").await["lsn"] != hot_lsn);
-    tokio::time::timeout(Duration::from_secs(10), wait_for_step).await.expect("the hot session's timer is late");
+    wait_until(async || api.get_status("hot").await["lsn"] != hot_lsn).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
