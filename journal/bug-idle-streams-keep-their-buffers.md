@@ -1,6 +1,6 @@
 # Idle streams keep their buffers, outside every memory budget
 
-**Status.** Fixed, apart from registered statements.
+**Status.** Fixed, apart from the registered statements of workers.
 
 **Found by** an independent model tester of limits and tiers.
 
@@ -16,6 +16,13 @@
 
 **Cost.** A stream that pauses between large messages allocates its buffers again for each. That was not measured.
 
-**Still open.** Registered statements take up to twice 256 KiB for each stream, outside every budget. Charging them to the memory for requests was rejected by argument: they last as long as their stream, so at the default of 256 MiB
-some 500 full, idle streams would get all requests refused. Nor can the protocol refuse a registration without closing the stream. A fix needs a reply that makes a client send a statement's text instead, which the clients of 0.4.0 do not know.
-The expected failure is `known_issue_registered_statements_count_against_the_memory_for_requests`.
+**Registered statements** took up to twice 256 KiB for each stream, outside every budget. They last as long as their stream, so in the memory for requests some 500 full, idle streams would get all requests refused.
+Nor can the protocol refuse a registration without closing the stream. Three rules together make that refusal rare and brief:
+
+- Streams share equal statements, so any number of clients of one program cost one copy.
+- Distinct statements have a pool of their own, in which a token gets a share.
+- After a refusal, the idle streams that have statements close as they do at their idle timeout, so the retry finds room within a second.
+
+The tests are `registration_beyond_the_budget_is_refused_until_an_idle_stream_has_closed` and `streams_share_the_memory_of_equal_statements`. It costs a lock for each registration, and a pointer's indirection for each use. That was not measured.
+
+**Limit.** A worker's registrations are not charged, because the end of its stream would count as a loss against its workflows.
