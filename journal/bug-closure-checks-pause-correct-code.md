@@ -38,13 +38,17 @@ Only a difference leads to the full comparison. To compare only at a function's 
 
 **The remaining services paused, and the checks took quadratic time.** [Production now reads a bounded amount of data](bounded-closure-checks.md), and only tests read instances.
 
+**A tracing subscriber that drew a UUID paused each replay in Rust.** A wrapper around the application's subscriber was rejected, because `Dispatch` does not expose `downcast_raw`, on which `tracing-opentelemetry` and `SpanTrace` rely.
+No wrapper is needed: while any dispatcher is scoped, `tracing` hides the subscriber from its own callbacks for new spans and events. So the SDK scopes the application's own dispatcher around a poll, and omits a draw during which it is hidden.
+Meanwhile a subscriber's nested events are dropped on all threads, so only a run whose replay has conflicted twice does that. It costs such a workflow two more replays for each load. The tests are in quirelog `workflows/subscriber_draws.rs`.
+
 ## Open
 
 | The function captures | Result | Why it stays |
 | --- | --- | --- |
 | A service that is created after the worker's start, and is itself a container, a record with a public field that changes, or a closure | Pauses, and names `mark_service` | Nothing tells it from the workflow's data at a constant cost |
-| In Rust, nothing wrong, but a tracing subscriber draws a UUID from the operating system in workflow code | Pauses in each replay | The SDK sees the draw, and not who makes it. A dispatcher around the application's could exclude it, but `tracing` then takes its slow path on all threads. That was not tried |
+| In Rust, nothing wrong, but a tracing subscriber draws from the operating system when a span is entered, exited, closed or gets a field | Pauses in each replay | A span calls its subscriber directly for those, so only a wrapper could tell |
 | In Rust, nothing, but it stores a random bit | `TestEngine` failed 10 of 20 runs | A replay does differ, and only the author knows that both rows are right |
 | Any variable, in TypeScript | [Twice the worker's CPU time](closures-and-replay.md#cost) for a one-step workflow | An inspection is three calls: for the function's handle, for its scopes, and to bring them back. Nothing was tried |
 
-**Tests.** `known_issue_subscriber_that_draws_for_each_span_pauses_no_replay` in quirelog `workflows/closures.rs`, and `test_known_issue_dictionary_of_a_lazy_service_may_change` in `clients/python/tests/workflows/test_production_closures.py`.
+**Tests.** `known_issue_subscriber_that_draws_at_the_exit_of_a_span_pauses_no_replay` in quirelog `workflows/subscriber_draws.rs`, and `test_known_issue_dictionary_of_a_lazy_service_may_change` in `clients/python/tests/workflows/test_production_closures.py`.

@@ -19,9 +19,12 @@ Rejected without being run:
 
 **Cost.** The connection of such a run is closed. Its closure may see successes that are never committed.
 
-**Open.** A loop that needs a returned or changed row still hangs if the statement needs a missing page, takes over 1,000 instructions, or exceeds the memory limit. No result can be made up for it, and an async worker
-cannot wait for the page. Made-up rows would end only a loop that accepts their types and values. Abandoning the closure's stack would leak its locks, and free what its scoped threads still borrow.
-`known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss` is expected to fail.
+**Loops that need a true result** still hung if the statement needed a missing page or over 1,000 instructions, since no row can be made up. The first fix assumed that an inline run cannot wait. It can: it runs in a section whose worker
+the watchdog replaces. So from the 9,000th failed statement on, the cycle has a fourth mode, in which a statement waits for its pages and is not interrupted. All such statements share one further execution timeout, and a failed fetch ends the mode.
+A lower threshold would make a finite loop that ignores its errors wait for pages, with the session's lock, in a run that is discarded.
 
-**Untried.** For a missing page, the worker could leave the runtime. At the 100th failed statement, the page source would wait in `block_in_place`, as a blocking run does. Only looping closures would pay for that.
-It needs a blocking thread's permit and a runtime that can block, and does not help with an exceeded limit.
+The tests are `closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss`, `closure_that_retries_a_long_query_stops_after_an_interruption`, and on the engine `closure_that_retries_until_it_reads_a_row_completes_on_a_cold_session`.
+
+That wait takes no permit of the threads for steps, like any inline run that holds its worker.
+
+**Limits.** A loop that retries a statement that exceeds a limit in every run cannot succeed, as on SQLite itself, so the hang timeout pauses its workflow. A current-thread runtime, which only tests use, cannot wait for a page.

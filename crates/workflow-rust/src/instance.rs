@@ -179,6 +179,10 @@ impl Instance for RustInstance {
         })
     }
 
+    fn exclude_subscriber_draws(&mut self) {
+        self.function.random_draws.get_or_insert_default().excludes_subscriber = true;
+    }
+
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect> {
         let mut steps = self.steps.lock();
         steps.transaction_node = steps.nodes_by_step.get(step).copied();

@@ -61,6 +61,9 @@ impl CheckedInstance {
         let mut repeats = SeedingRepeats::default();
         loop {
             let mut copy = RustInstance::new(&self.program, self.input.clone());
+            if repeats.has_repeated_draws() {
+                copy.exclude_subscriber_draws();
+            }
             let result = self.compare_commands(&mut copy);
             if !repeats.take_repeat(result.is_err() && copy.has_random_draws()) {
                 return result.map(|()| copy);
@@ -242,6 +245,10 @@ impl Instance for CheckedInstance {
 
     fn receive_commands(&mut self) -> BoxFuture<'_, Result<Vec<Command>>> {
         self.instance.receive_commands()
+    }
+
+    fn exclude_subscriber_draws(&mut self) {
+        self.instance.exclude_subscriber_draws();
     }
 
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect> {

@@ -7,12 +7,16 @@ use std::cell::Cell;
 use std::hash::RandomState;
 
 use quirelog_workflow_protocol::ArgumentHash;
+use tracing::dispatcher;
+use tracing::subscriber::NoSubscriber;
 
 /// What the code of one run has drawn so far.
 #[derive(Clone, Copy, Default)]
 pub struct RandomDraws {
     /// `None` before the first draw.
     pub hash: Option<u64>,
+    /// Whether to omit what a tracing subscriber draws for a new span or an event.
+    pub excludes_subscriber: bool,
 }
 
 thread_local! {
@@ -33,8 +37,17 @@ pub fn run_with_draws<T>(draws: &mut Option<RandomDraws>, code: impl FnOnce() ->
     }
     // The first `HashMap` of a thread draws that thread's keys.
     std::hint::black_box(RandomState::new());
+    // With a scoped dispatcher, `tracing` hides the subscriber from its own callbacks, which is how a draw recognizes them.
+    let _dispatcher_guard = draws.as_mut().filter(|draws| draws.excludes_subscriber).and_then(|draws| {
+        draws.excludes_subscriber = is_subscriber_visible();
+        draws.excludes_subscriber.then(|| dispatcher::set_default(&dispatcher::get_default(Clone::clone)))
+    });
     let _guard = RestoreGuard { outer_draws: DRAWS.replace(*draws), draws };
     code()
+}
+
+fn is_subscriber_visible() -> bool {
+    dispatcher::get_default(|dispatch| !dispatch.is::<NoSubscriber>())
 }
 
 /// An execution without a draw conflicts with none, so a generator that is seeded already pauses no replay.
@@ -48,7 +61,7 @@ mod interposer {
     use libc::{c_uint, c_void, size_t, ssize_t};
     use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-    use super::{DRAWS, RandomDraws};
+    use super::{DRAWS, RandomDraws, is_subscriber_visible};
 
     /// # Safety
     ///
@@ -57,12 +70,16 @@ mod interposer {
     unsafe extern "C" fn getrandom(buffer: *mut c_void, size_bytes: size_t, flags: c_uint) -> ssize_t {
         // SAFETY: the caller's contract.
         let written_bytes = unsafe { libc::syscall(libc::SYS_getrandom, buffer, size_bytes, flags) } as ssize_t;
-        if let Some(RandomDraws { hash }) = DRAWS.get()
+        if let Some(RandomDraws { hash, excludes_subscriber }) = DRAWS.get()
             && written_bytes > 0
+            && (!excludes_subscriber || is_subscriber_visible())
         {
             // SAFETY: the kernel has written that many bytes.
             let bytes = unsafe { std::slice::from_raw_parts(buffer.cast(), written_bytes as usize) };
-            DRAWS.set(Some(RandomDraws { hash: Some(xxh3_64_with_seed(bytes, hash.unwrap_or(0))) }));
+            DRAWS.set(Some(RandomDraws {
+                hash: Some(xxh3_64_with_seed(bytes, hash.unwrap_or(0))),
+                excludes_subscriber,
+            }));
         }
         written_bytes
     }

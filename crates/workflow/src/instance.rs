@@ -44,6 +44,9 @@ pub trait Instance: Send {
     /// not wait for another process. The step stays in progress until its outcome is delivered.
     fn run_transaction(&mut self, step: &StepId, connection: &Connection) -> Result<Outcome, Defect>;
 
+    /// Omits the random bytes that a tracing subscriber draws from the argument hashes. It precedes the first activation.
+    fn exclude_subscriber_draws(&mut self) {}
+
     /// The core replays such an instance in pages, and serves its transactions interactively.
     fn as_worker_instance(&mut self) -> Option<&mut WorkerInstance> {
         None

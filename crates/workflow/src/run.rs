@@ -27,6 +27,17 @@ pub struct SeedingRepeats {
 }
 
 impl SeedingRepeats {
+    /// Whether a repeat has drawn again. The next ones exclude the draws of a tracing subscriber, which costs more.
+    pub fn has_repeated_draws(&self) -> bool {
+        self.count > 1
+    }
+
+    pub fn prepare_run(&self, run: &mut dyn Run) {
+        if self.has_repeated_draws() {
+            run.exclude_subscriber_draws();
+        }
+    }
+
     /// Returns whether the replay must be repeated in a new run.
     pub fn take_repeat(&mut self, has_conflicting_draws: bool) -> bool {
         self.count += u32::from(has_conflicting_draws);
@@ -47,6 +58,9 @@ pub trait Run: Send {
     fn has_conflicting_draws(&self) -> bool {
         false
     }
+
+    /// Call it before the replay. See `Instance::exclude_subscriber_draws`.
+    fn exclude_subscriber_draws(&mut self) {}
 
     fn get_operations(&mut self) -> &mut Operations;
 

@@ -204,6 +204,10 @@ impl Run for SdkRun {
         self.has_conflicting_draws
     }
 
+    fn exclude_subscriber_draws(&mut self) {
+        self.instance.exclude_subscriber_draws();
+    }
+
     fn get_operations(&mut self) -> &mut Operations {
         &mut self.operations
     }

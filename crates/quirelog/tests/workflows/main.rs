@@ -32,6 +32,7 @@ mod sent_signals;
 mod short_runs;
 mod signals;
 mod step_identity;
+mod subscriber_draws;
 mod timers;
 mod transactions;
 mod waits;

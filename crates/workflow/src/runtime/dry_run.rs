@@ -44,7 +44,8 @@ pub async fn replay_journal(
 ) -> Result<DryRun> {
     let (mut repeats, mut fallback) = (SeedingRepeats::default(), PrefetchFallback::default());
     loop {
-        let mut dry_run = replay_in_one_build(runtime, session, row, end_index, &excluded_builds, &fallback).await?;
+        let mut dry_run =
+            replay_in_one_build(runtime, session, row, end_index, &excluded_builds, &fallback, &repeats).await?;
         if repeats.take_repeat(dry_run.run.has_conflicting_draws()) || fallback.take_repeat(&mut *dry_run.run) {
             continue;
         }
@@ -63,6 +64,7 @@ async fn replay_in_one_build(
     end_index: Option<u32>,
     excluded_builds: &[String],
     fallback: &PrefetchFallback,
+    repeats: &SeedingRepeats,
 ) -> Result<DryRun> {
     let read = session.read_ungated(|step| {
         let db = step.get_engine_connection();
@@ -90,6 +92,7 @@ async fn replay_in_one_build(
     let permit = pool.acquire(session.get_key(), size_bytes.min(pool.capacity() / 4)).await;
     share_replay_memory(&mut *run, permit.amount());
     fallback.prepare_run(&mut *run);
+    repeats.prepare_run(&mut *run);
     loop {
         let (mut next_index, mut possible_failures) = (0, Vec::new());
         loop {

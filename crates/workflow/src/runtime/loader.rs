@@ -131,6 +131,7 @@ pub async fn load_workflow(
             return defer_workflow(session, key, &error.detail, wait).await.map(|()| None);
         }
         fallback.prepare_run(&mut *run);
+        repeats.prepare_run(&mut *run);
         if let Some(check) = &stored.restore_check {
             run.track_step_order(check.create_step_order(stored.source.journal.key));
             run.as_worker_instance()
