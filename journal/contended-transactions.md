@@ -128,4 +128,5 @@ Two seconds of the slowest calls are one slow function's lock, without which tha
 **Cost.** Extended locks can take a third of a session's time instead of a sixth. Functions that wait for a grant waste runs meanwhile: in one run each, `client-200ms-batches` took 9.3 runs for each commit instead of 5.3, and `worker-100ms` 1.10 instead of 1.06. `worker-2s-batches` took 5 instead of 6.
 
 **Limit.** A function that is silent for T beside conflicting batches either delays them by T or does not commit, so some bound must exclude the slowest. It is 5 s.
+Each earlier slow function delays the next by six times its pause: a model tester measured up to 83 s beside three of 4.5 s, which exceeds a client's retry timeout.
 The expected failure is `known_issue_function_of_over_five_seconds_commits_beside_conflicting_batches`.

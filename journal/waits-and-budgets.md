@@ -96,6 +96,8 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 ## Not done
 
 - A worker's [registered statements](bug-idle-streams-keep-their-buffers.md) are outside the budgets.
+- A write within 3 s of a delete gets `session_deleted` if it loses a reply, although its session exists again. Only a write that overlaps the delete is undecidable. Two fixes were not built.
+  The refusal could state the delete's age, as in 0.3.0, so that a call with a generated key that began later binds again; that relies on the delete's time. And a delete's reply could carry the shard's sequence, which needs no clock but helps only the deleting client.
 - Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.
 
 ## Limits that were judged no bugs
@@ -109,4 +111,3 @@ Each by reading, without a run.
 | Connections have no limit for each address | Behind a load balancer all have one address, so such a limit would refuse correct programs. The total and the idle time are stated limits, with options |
 | An offloaded session needs the bucket | That is what offloading means. The alternative is to refuse steps once the hot tier is full |
 | A move of a session repeats its external calls in progress | Calls are promised at least once under one key, and a crash repeats them in the same way. [planned-stops.md](planned-stops.md) has the design that would avoid it |
-| A write within 3 s of a delete gets `session_deleted` if it loses a reply | Its retry cannot be told from that of a write that preceded the delete. Only a query of the shard before every write would separate them, and the refusal states its outcome truthfully |

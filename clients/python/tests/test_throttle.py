@@ -87,9 +87,12 @@ def test_fixed_number_of_callers_waits_little_longer_than_in_order() -> None:
     calls = Calls()
     # At 60 departures a second, a call waits for 18 s in order.
     assert not any(calls.add_call("0", 0) for _ in range(1_080))
-    for _ in range(4_000):
+    for index in range(4_000):
         calls.now += 1 / 60
-        assert calls.now - float(calls.end_attempts(1)[0]) < 24
+        oldest_name, _ = next(iter(calls.waiting.values()))
+        [name] = calls.end_attempts(1)
+        assert calls.now - float(name) < 24
+        assert index < 300 or name == oldest_name
         calls.add_call(str(calls.now), calls.now)
 
 

@@ -75,9 +75,14 @@ test("a fixed number of callers waits little longer than in order", () => {
   const calls = new Calls();
   // At 60 departures a second, a call waits for 18 s in order.
   calls.addCalls(1_080, "0", 0);
+  const startTimes = Array.from({ length: 1_080 }, () => 0);
   for (let index = 0; index < 4_000; index++) {
     calls.now += 1_000 / 60;
-    assert.ok(calls.now - Number(calls.endAttempts(1)[0]) < 24_000);
+    const startedAt = Number(calls.endAttempts(1)[0]);
+    assert.ok(calls.now - startedAt < 24_000);
+    assert.ok(index < 300 || startedAt === startTimes[0]);
+    startTimes.splice(startTimes.indexOf(startedAt), 1);
+    startTimes.push(calls.now);
     calls.addCalls(1, String(calls.now), calls.now);
   }
 });

@@ -411,7 +411,8 @@ mod tests {
         (0..1_080).for_each(|_| _ = calls.add_call(0, TARGETS, Some(Instant::now())));
         for tick in 0..400 {
             for _ in 0..6 {
-                calls.end_attempt();
+                let (oldest_id, started_ids) = (calls.waiting[0].0, calls.end_attempt());
+                assert!(tick < 50 || started_ids == [oldest_id], "a call has overtaken a steady queue");
                 calls.add_call(tick, TARGETS, Some(Instant::now()));
             }
             assert!(calls.waiting.iter().all(|(id, _)| tick - id < 240), "a call has waited for 24 s");

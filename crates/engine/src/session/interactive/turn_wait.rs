@@ -223,6 +223,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn slow_functions_get_their_grants_in_the_order_of_their_first_conflicts() {
+        let (session, committed_indexes) = (&BusySession::default(), &parking_lot::Mutex::new(Vec::new()));
+        let call_function = async |index: u32| {
+            session.run_until_commit(Duration::from_secs(2) + index * Duration::from_millis(170)).await;
+            committed_indexes.lock().push(index);
+        };
+        join_all((0..8).map(call_function)).await;
+        assert_eq!(*committed_indexes.lock(), [0, 1, 2, 3, 4, 5, 6, 7]);
+    }
+
+    /// After a failover, the session knows nothing about the earlier runs.
+    #[tokio::test(start_paused = true)]
+    async fn random_runs_with_any_conflict_count_wait_for_at_most_the_timeout() {
+        for seed in 0..50 {
+            let (session, mut random) = (&BusySession::default(), ChaCha8Rng::seed_from_u64(seed));
+            let runs = (0..100).map(|_| {
+                let [delay, pause] = [30_000, 8_000].map(|limit| Duration::from_millis(random.random_range(0..limit)));
+                let conflict_count = random.random_range(0..12);
+                async move {
+                    sleep(delay).await;
+                    session.run_function(conflict_count, pause).await.0
+                }
+            });
+            let waits = join_all(runs).await;
+            assert!(waits.iter().all(|&wait| wait <= WAIT_TIMEOUT), "seed {seed}: {waits:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn random_functions_all_commit_and_wait_for_at_most_the_timeout_in_total() {
         for seed in 0..20 {
             let (session, mut random) = (&BusySession::default(), ChaCha8Rng::seed_from_u64(seed));
