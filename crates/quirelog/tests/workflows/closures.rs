@@ -42,12 +42,17 @@ async fn closure_is_called_again_on_new_variables_after_a_page_miss() -> Result<
         });
         post.await
     };
-    let mut engine = start_cold_engine(App::new().workflow("main", post_lines)).await?;
-    start_main(&mut engine).await?;
-    assert_eq!(read_events(&mut engine, SESSION).await?, ["a", "b"]);
-    assert!(CALL_COUNT.load(Ordering::Relaxed) > 1, "the closure missed no page");
-    assert_eq!(engine.get_journal(SESSION, ID).await?.len(), 2);
-    Ok(())
+    // On a loaded machine the closure's first run can be a blocking one, which waits for its pages.
+    for _ in 0..10 {
+        let mut engine = start_cold_engine(App::new().workflow("main", post_lines)).await?;
+        start_main(&mut engine).await?;
+        assert_eq!(read_events(&mut engine, SESSION).await?, ["a", "b"]);
+        assert_eq!(engine.get_journal(SESSION, ID).await?.len(), 2);
+        if CALL_COUNT.swap(0, Ordering::Relaxed) > 1 {
+            return Ok(());
+        }
+    }
+    panic!("the closure missed no page")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
