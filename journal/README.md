@@ -116,6 +116,7 @@ An entry's area follows from the words in its file name.
 - [Comparing replicas by an incremental hash](state-hashes.md)
 - [A step's path through the serving process and the client](step-path.md)
 - [Code that holds its thread](stuck-workers.md)
+- [Faults that were suspected and never confirmed](suspected-faults.md)
 - [What a takeover waits for](takeover-cost.md)
 - [Numbers in the TypeScript client](typescript-numbers.md)
 - [The losers of a race in TypeScript](typescript-races.md)
@@ -226,48 +227,48 @@ An entry's area follows from the words in its file name.
 [Known issues](../docs/known-issues.md) says who can meet each.
 
 - [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
-- [In an outage of the bucket, the backup drops acknowledged steps](bug-bucket-outage-drops-backup-history.md)
 - [A cancellation never interrupted a loop of send steps](bug-cancellation-never-interrupts-send.md)
 - [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
-- [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
-- [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
-- [A damaged segment leaves a lost shard unrestorable](bug-damaged-segment-blocks-shard-restore.md)
+- [Two restores or recoveries of one shard at once can stop it (open)](bug-concurrent-restores-fence-each-other.md)
 - [One damaged session holds all workflows of its restored shard](bug-damaged-session-blocks-shard-release.md)
 - [Deleted rows stay in the journal's replies, and so in exports](bug-deleted-rows-stay-in-journal-replies.md)
+- [Django's JSON values lost their type](bug-django-json-values-lose-their-type.md)
 - [The SQL of a Django product grew exponentially](bug-django-product-sql-grew-exponentially.md)
 - [Django stored NULL for an undefined result, and one row of several](bug-django-stored-undefined-values.md)
+- [A failed `drizzle-kit push` leaves `__new_TABLE` behind](bug-drizzle-push-leaves-new-table.md)
 - [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
 - [A restore to the backup's earliest time can be refused](bug-earliest-backup-time-is-refused.md)
+- [A store node with a full disk cannot delete a replica that has moved away](bug-full-disk-keeps-moved-replica.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
 - [`PRAGMA foreign_keys = OFF` has no effect in two libSQL clients](bug-libsql-foreign-keys-pragma-does-not-last.md)
+- [`libsql` for Node reports every failed commit as `cannot rollback`](bug-libsql-node-hides-failed-commit.md)
+- [Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`](bug-libsql-overload-is-not-busy.md)
 - [A libSQL URL without its final slash reaches another session if the id ends with `/db`](bug-libsql-url-reaches-shorter-id.md)
 - [After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction](bug-libsql-writes-join-abandoned-transaction.md)
-- [One kill during a step pauses a workflow that an earlier kill made a suspect](bug-one-kill-pauses-workflow.md)
 - [A batch whose deferrals overlapped was never cancelled](bug-overlapping-deferrals-lose-cancellation.md)
 - [Dropping a parent table before its cascading child is refused](bug-parent-dropped-before-child-is-refused.md)
-- [A snapshot of a past state from an outage can end the serving process (open)](bug-past-state-of-a-backlog-exhausts-memory.md)
+- [A snapshot of a past state from an outage could end the serving process (now refused; open)](bug-past-state-of-a-backlog-exhausts-memory.md)
 - [After a planned stop, four of five nodes did not resume](bug-planned-stop-waits-for-one-of-five.md)
 - [Branches of `tokio::join!` that awaited a shared step exchanged their keys](bug-poll-count-swaps-steps.md)
 - [A read of an absent ledger returned a seeded id that never existed](bug-preview-shows-values-that-never-commit.md)
 - [A bug in a Python task was only logged](bug-python-bug-in-task-is-only-logged.md)
-- [Earlier references to Python's clock escaped the guards](bug-python-earlier-references-escape-guards.md)
+- [Earlier references to Python's clock escape the guards (open)](bug-python-earlier-references-escape-guards.md)
 - [A Python workflow paused for a failure that it had discarded](bug-python-handled-failure-pauses.md)
-- [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
 - [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
-- [A restored cluster refuses the start of a worker's workflow until a worker connects](bug-restored-cluster-lacks-worker-names.md)
+- [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
 - [After a shard's restore, a message with another position and another target does not pause](bug-restored-sender-shifts-its-message.md)
 - [After a shard's restore, a transfer was credited twice](bug-restored-shard-repeats-changed-message.md)
 - [The round-trip check missed two changes, and refused outputs that lose nothing](bug-round-trip-check-misses-values.md)
 - [A Rust replay accepts a message in another order](bug-rust-message-hash-ignores-order.md)
 - [Three threads passed one `select_for_update`](bug-select-for-update-held-no-lock.md)
 - [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
-- [A session restore refuses a state that is seconds old as expired](bug-session-restore-refuses-recent-state.md)
 - [A sleeping `sql_script` updated the wrong row after the upgrade](bug-stored-script-binds-other-values.md)
+- [A token gets a share for each of its sessions, and temporary disk space has no shares](bug-token-gets-a-share-for-each-session.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
 - [A TypeScript transaction got the later values of its arguments](bug-typescript-arguments-change-before-step.md)
 - [Some of what a step's closure captures is not checked](bug-typescript-closures-are-unchecked.md)
-- [A losing function hid the unawaited steps of a TypeScript workflow](bug-typescript-race-loser-hides-unawaited-steps.md)
+- [A losing function hides the unawaited steps of a TypeScript workflow (open)](bug-typescript-race-loser-hides-unawaited-steps.md)
 - [Crashes that name no code are counted late, or not at all](bug-uncounted-crashes.md)
 - [One unreadable file stopped a store node at every start](bug-unreadable-sector-stops-store.md)
 - [An upgrade paused workflows that began after a restore](bug-upgrade-marks-workflows-of-restored-cluster.md)
@@ -286,12 +287,15 @@ An entry's area follows from the words in its file name.
 - [The archiver slept for minutes after a slow bucket had recovered](bug-backup-sleeps-after-slow-bucket.md)
 - [The backup's status left out a shard that did not answer](bug-backup-status-omits-silent-shard.md)
 - [The backup deleted its intact copy of a damaged session](bug-base-discards-intact-copy.md)
+- [In an outage of the bucket, the backup drops acknowledged steps](bug-bucket-outage-drops-backup-history.md)
 - [A step right after a suspension was dated before it](bug-commit-time-after-a-suspension.md)
 - [After one fast clock, a past state omitted acknowledged steps](bug-commit-time-from-a-fast-clock.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [A full database refused a step that added no data while clocks disagreed](bug-commit-times-at-size-limit.md)
 - [Back restored the console's token after Sign out](bug-console-back-restores-token.md)
 - [A pause during a clock check dated a cut early](bug-cut-after-a-pause.md)
 - [One wrong clock changed past states, restores and the retention](bug-cut-times-from-one-clock.md)
+- [Damage to one replica's queue leaves a gap in the backup](bug-damaged-queue-chunk-causes-backup-gap.md)
+- [A damaged segment leaves a lost shard unrestorable](bug-damaged-segment-blocks-shard-restore.md)
 - [One store node that was 4 s fast dated every cut late](bug-fast-store-node-dates-cuts-late.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [An interrupted restore left copies of a purged session](bug-interrupted-restore-keeps-purged-packs.md)
 - [A burst of large steps caused a gap in the backup, with no fault](bug-large-step-burst-causes-backup-gap.md) (see [backpressure through credit](backup-backpressure.md))
@@ -319,6 +323,7 @@ An entry's area follows from the words in its file name.
 - [A purge in the source made an interrupted restore impossible to finish](bug-purge-during-a-restore.md)
 - [A purge left the session's bulk objects](bug-purge-keeps-bulk-objects.md)
 - [A purge left the bulk objects of a lost history](bug-purge-keeps-packs-of-a-lost-history.md) (see [the operator's intent as an input](forced-recovery-intent.md))
+- [A complete purge left data in copies of damaged files, and in a restore's record](bug-purge-leaves-copies.md)
 - [A purge that overlapped a query of a past snapshot made it report a damaged backup](bug-purge-makes-a-query-report-damage.md)
 - [A purge completes and leaves rows that a restore has copied](bug-purge-misses-copies-of-restores.md)
 - [A purge erased nothing from a backup that a lost history had started](bug-purge-misses-lost-segments.md) (see [the upgrade](../docs/upgrades.md))
@@ -344,6 +349,7 @@ An entry's area follows from the words in its file name.
 - [Cuts with wrong times misled a restore to a time](bug-restore-trusts-wrong-cut-times.md) (see [the confirmation of cuts](cut-confirmations.md#wrong-clocks))
 - [After a restore, a call was `not_run` although its callee had paid](bug-restored-call-reports-not-run.md)
 - [A keyed step ran twice in the restored export of a clone](bug-restored-clone-repeats-a-step.md)
+- [A restored cluster refuses the start of a worker's workflow until a worker connects](bug-restored-cluster-lacks-worker-names.md)
 - [A bound retry committed again in a restored cluster](bug-restored-delete-age.md)
 - [A restored message to the session itself repeated its workflow's external calls](bug-restored-own-message-repeats-external-call.md)
 - [A restored session refused every new key for the retention](bug-restored-session-refuses-new-keys.md)
@@ -360,6 +366,7 @@ An entry's area follows from the words in its file name.
 - [A segment in flight outlived a backup that was turned off](bug-segment-outlives-a-disabled-backup.md)
 - [A session restore to a time in a lost history dropped a credit, or broke the session](bug-session-restore-into-lost-history.md)
 - [With `--accept-unlisted`, a session restore loses the signals of earlier runs](bug-session-restore-loses-signals-of-earlier-runs.md)
+- [A session restore refuses a state that is seconds old as expired](bug-session-restore-refuses-recent-state.md)
 - [A session's restore lost or repeated work without saying so](bug-session-restore-silent-results.md)
 - [A shard restore read the other shards' backlog once for each batch](bug-shard-restore-reads-quadratic-bytes.md)
 - [A shorter retention did not end the older history](bug-shorter-retention-keeps-history.md) (see [discarding history on request](discarding-history.md))
@@ -389,6 +396,7 @@ An entry's area follows from the words in its file name.
 - [A successful command could die of SIGABRT as it exited](bug-command-aborts-at-exit.md)
 - [The command line waited without limit for a silent process](bug-command-waits-for-silent-process.md)
 - [A large signal lost against a later timeout after a disconnect](bug-dropped-request-skips-wake-up.md)
+- [One dropped write stalled all writes of the Rust client](bug-dropped-write-stalls-the-client.md)
 - [A process forked during a TLS handshake hung](bug-fork-during-tls-handshake.md)
 - [A forked Python client returned other processes' replies](bug-forked-python-client.md)
 - [An `http://` URL in `AWS_ENDPOINT_URL` failed](bug-http-endpoint-variable.md)
@@ -420,6 +428,7 @@ An entry's area follows from the words in its file name.
 
 - [A cancelled search for a past state kept its hold](bug-cancelled-search-keeps-its-hold.md)
 - [A deleted marker beside a shard without a quorum closed the bucket for all shards](bug-deleted-marker-beside-a-silent-shard.md)
+- [A discard and a recovery of the same lost history could pass each other](bug-discard-passes-recovery.md)
 - [A forced recovery loses and repeats messages, and lists neither](bug-forced-recovery-loses-and-repeats-messages.md)
 - [A hold missed a receipt object that was replaced while it was read](bug-hold-misses-replaced-receipt.md)
 - [A bucket that failed some requests kept a rebooted cluster down](bug-hold-under-bucket-errors.md)
@@ -530,6 +539,7 @@ An entry's area follows from the words in its file name.
 ### SQL and migrations
 
 - [A BEFORE trigger that changes its own row hides a new orphan](bug-before-trigger-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
+- [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [In a bulk outage, a closure that skipped failed rows waited once per statement](bug-closure-waits-for-each-failed-fetch.md)
 - [A transaction's cold statement kept the ledger's write lock](bug-cold-statement-keeps-the-write-lock.md)
 - [A posting scanned the ledger beside a key with two collations](bug-collated-key-scans-each-posting.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
@@ -560,7 +570,6 @@ An entry's area follows from the words in its file name.
 - [A registered migration ran scripts that a step refuses](bug-registered-migration-misread-script.md)
 - [An imported violation that was deleted and inserted again hid a new orphan](bug-reinserted-violation-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A release without migrations ignored a breaking one](bug-release-without-migrations-ignores-breaking.md)
-- [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
 - [An UPDATE that replaced its row's parent committed an orphan and a corrupt index](bug-replace-commits-orphan-and-corrupt-index.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
 - [A step with REPLACE got `invalid_database` on an intact session](bug-replace-reports-invalid-database.md)
 - [An imported violation that returned with a replaced parent table hid a new orphan](bug-replaced-parent-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
@@ -594,6 +603,7 @@ An entry's area follows from the words in its file name.
 - [A burst of clones fails when a slot moves](bug-clone-fails-when-its-owner-is-removed.md)
 - [A clone repaired a malformed session, and kept its forged tables](bug-clone-repaired-malformed-source.md)
 - [After a cluster change, `/readyz` lists healthy shards as unavailable](bug-cluster-change-degrades-readiness.md)
+- [Delays that all serving processes had excluded some of them as slow](bug-common-delays-exclude-servers.md)
 - [Concurrent clones took memory outside every budget](bug-concurrent-clones-exceed-memory.md)
 - [Concurrent wakes livelocked, and took gigabytes outside the budgets](bug-concurrent-wakes-swamp-the-bucket.md)
 - [The console shows stale or misleading results](bug-console-shows-stale-or-wrong-state.md)
@@ -607,7 +617,6 @@ An entry's area follows from the words in its file name.
 - [All sessions had the `Site` of the first](bug-django-current-site-was-shared.md)
 - [Django answered 0 for a function of an empty `in` list](bug-django-empty-operand-gave-zero.md)
 - [A generated decimal took a value that Django could not read](bug-django-generated-decimal-was-unreadable.md)
-- [Django's JSON values lost their type](bug-django-json-values-lose-their-type.md)
 - [A Prefetch bound a shared QuerySet to one ledger](bug-django-prefetch-binds-shared-queryset.md)
 - [Django's relations and iterators still wrote to another ledger](bug-django-relations-wrote-to-other-ledger.md)
 - [A renamed Django field broke its table's rebuilds](bug-django-rename-breaks-rebuild.md)
@@ -625,10 +634,11 @@ An entry's area follows from the words in its file name.
 - [A hung transaction kept the memory of all sessions that closed with it](bug-hung-transaction-keeps-closed-sessions.md)
 - [Idle readers of five ledgers made another ledger's read-only transactions fail](bug-idle-readers-release-other-sessions-views.md)
 - [A payment took another one's key by an incomplete hash](bug-incomplete-hash-identifies-step.md)
+- [An interrupted validation reset a session's count of conflicts](bug-interrupted-validation-counts-as-success.md)
 - [A forged libSQL baton made a serving process allocate gigabytes](bug-libsql-baton-exhausted-memory.md)
-- [Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`](bug-libsql-overload-is-not-busy.md)
 - [A lost reply reported a live session as deleted](bug-live-session-reported-deleted.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [The checks of losers broke correct programs](bug-loser-checks-break-correct-programs.md)
+- [A lost image object stayed lost while its session was idle](bug-lost-image-is-not-replaced.md)
 - [A ledger that served normally dropped out of the backup](bug-lost-index-omits-session.md)
 - [A probe for the leader that got no response was never repeated](bug-lost-probe-is-never-repeated.md)
 - [The error of a paused workflow named a step that a later build had fixed](bug-mismatch-error-is-stale.md)
@@ -644,6 +654,7 @@ An entry's area follows from the words in its file name.
 - [The fixes for Pydantic's values changed amounts and paused correct workflows](bug-pydantic-decoding-regressions.md)
 - [Pydantic's values were misread, or refused although they were right](bug-pydantic-values-are-misread.md)
 - [`query-all` omitted live sessions without an error](bug-query-all-omits-live-session.md)
+- [A damaged session that kept committing could not be opened after a restore](bug-rebuilt-image-exceeds-a-frame.md)
 - [The previous release took a recorded refusal for a success](bug-refusal-reads-as-success.md)
 - [A change that was refused with `not_committed` took effect later](bug-refused-change-takes-effect.md) (see [the upgrade that stops all nodes](one-stop-upgrade.md#a-sequenced-set-version))
 - [A refused release has delivered an outdated plan](bug-refused-release-delivers-outdated-plan.md)
@@ -658,11 +669,13 @@ An entry's area follows from the words in its file name.
 - [`select_for_update` outside `atomic` neither locked nor failed](bug-select-for-update-outside-block.md)
 - [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
 - [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
+- [`skip-bucket-check` reported success for shards that still waited](bug-skipped-bucket-check-reports-success.md)
 - [With slow fsyncs, a group never elected a leader](bug-slow-fsync-prevents-election.md)
 - [A function that paused for over 750 ms, or a client's for over 40 ms, never committed on a busy row](bug-slow-function-starves.md)
 - [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
 - [A stopped duplicate process made the next failure stop a shard](bug-stopped-duplicate-stops-shard.md)
 - [A background task of a stopped engine could abort the process](bug-stopped-engine-aborts-the-process.md)
+- [One suspect ended several processes at once](bug-suspect-runs-in-two-processes.md)
 - [A serving process at its limit on threads hung for good](bug-thread-limit-loses-workers.md)
 - [`quirelog_convert_time_zone` inverted `UTC+05:30`](bug-time-zone-with-utc-prefix-was-inverted.md)
 - [Unicode white space was cut from the end of a statement](bug-trailing-unicode-space-is-trimmed.md)
@@ -684,12 +697,13 @@ An entry's area follows from the words in its file name.
 - [A cut log made a node delete a replica that had returned](bug-cut-log-deletes-returned-replica.md)
 - [The cluster status showed a dead store node as alive](bug-dead-store-shown-alive.md)
 - [A Django update stored one random value in all rows](bug-django-update-stored-one-random-value.md)
+- [A drain put two replicas into one zone](bug-drain-puts-two-replicas-in-one-zone.md)
 - [Store nodes that returned to an earlier `--runtime-dir` counted as lost](bug-earlier-runtime-directory-marks-disks-lost.md)
 - [A failed `stat` at a start overwrote the log](bug-failed-stat-overwrites-log.md)
 - [Five replicas stopped where three would not, beside two dead nodes](bug-five-replicas-stop-beside-two-dead-nodes.md)
 - [Founding nodes with different options lost acknowledged steps](bug-founders-with-different-options.md) (see [the comparison of replicas](state-hashes.md))
 - [A kill lost the last lines of a log file](bug-kill-loses-log-lines.md)
-- [`libsql` for Node reports every failed commit as `cannot rollback`](bug-libsql-node-hides-failed-commit.md)
+- [A leader that could not commit kept its leadership](bug-leader-cannot-commit-and-stays.md)
 - [A missing log file was not counted as a loss](bug-missing-log-file-is-no-loss.md)
 - [One machine's wrong clock pruned idempotency keys](bug-one-machine-outvotes-store-clocks.md)
 - [Parity turned read errors into damage](bug-parity-turns-read-errors-into-damage.md)
@@ -715,9 +729,11 @@ An entry's area follows from the words in its file name.
 - [The overload benchmark panicked on a stalled machine](bug-overload-benchmark-measures-no-capacity.md)
 - [The test of a shard restore under load failed now and then](bug-release-test-named-answered-call.md)
 - [The test of a repeated `retry_now` failed now and then](bug-retry-now-test-read-status-early.md)
+- [A shard restore's test archives the steps that it means to lose](bug-shard-restore-test-archives-lost-steps.md)
 - [The test of damaged temporary files sometimes undid its damage](bug-test-flips-one-bit-twice.md)
 - [A test's lookup raced with the record of a forced recovery](bug-test-lookup-races-recovery-marker.md)
 - [The test of a listing that ends early raced an upload](bug-test-of-a-short-listing-races-an-upload.md)
+- [The Rust throttle's tests depend on the machine's speed](bug-throttle-tests-depend-on-time.md)
 
 ### Tiers and caches
 
@@ -773,16 +789,19 @@ An entry's area follows from the words in its file name.
 - [One damaged update of the marker took the bucket from every restarted process](bug-damaged-marker-update-disables-bucket.md)
 - [Django could not rebuild some tables of 0.4.0](bug-django-schema-called-server-functions.md)
 - [One fast clock refused the retry of a workflow that had just failed](bug-fast-clock-refuses-retry.md)
+- [A fixed number of callers timed out in the throttle](bug-fixed-callers-time-out-in-the-throttle.md)
 - [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md) (see [engine-owned branches](engine-owned-branches.md))
 - [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A keyed start from before `set-version` runs again after a later delete](bug-keyed-start-before-set-version.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [A listing that lagged refused the start of a serving process during an upgrade](bug-lagging-listing-refuses-start.md)
 - [A signal that was sent after its timeout was accepted](bug-late-signal-beats-timeout.md)
+- [After a failed commit, `libsql` for Python committed its next write by itself](bug-libsql-python-retry-commits-first-write.md)
 - [A marker before an awaited signal returned the new version](bug-marker-before-awaited-signal.md)
 - [A version marker in one branch swapped the steps of two branches](bug-marker-swaps-steps.md)
 - [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A new optional field paused every sleeping workflow](bug-new-field-pauses-workflows.md)
 - [A worker does not start on Node.js 24](bug-node-24-worker-does-not-start.md)
+- [One kill during a step paused a workflow that an earlier kill had made a suspect](bug-one-kill-pauses-workflow.md)
 - [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md) (see [engine-owned branches](engine-owned-branches.md))
 - [Polling workflows of one session stopped all others](bug-polling-workflows-fill-the-worker.md)
 - [A power loss just after a start left a torn batch in the log](bug-power-loss-during-start.md)
@@ -790,6 +809,7 @@ An entry's area follows from the words in its file name.
 - [A Python attempt succeeded with part of its input](bug-python-eviction-under-running-attempt.md)
 - [A wait beside the failure of `asyncio.gather` took a signal](bug-python-gather-loser-takes-signal.md)
 - [Python's messages and outputs changed values silently](bug-python-message-changes-value.md)
+- [A query returned a timer-woken ledger to the hot tier](bug-query-returns-timer-woken-ledger.md)
 - [After a session restore, a timeout beat a signal that had arrived in time](bug-redelivered-signal-loses-to-timeout.md)
 - [A delayed copy of a refused workflow request could still act](bug-refused-workflow-request-acts-later.md)
 - [A long replay disconnected its worker](bug-replay-disconnects-worker.md)
