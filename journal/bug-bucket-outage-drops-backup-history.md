@@ -26,3 +26,5 @@ Its expected failure asserted such a refusal, and is deleted; `large_steps_commi
   By calculation, a session of 10 packs that runs nothing but such transactions takes over two days to get there, and one of 500 packs about 25 minutes. Storing a pin as the difference from the previous one would end it, and was not built.
   The expected failure is `known_issue_images_of_a_session_with_many_packs_leave_no_gap` in `crates/state/tests/state/history.rs`.
 - Each process reserves an eighth of the room by itself, so bursts of many processes in the same instant can still exceed a small room. That was found by reading, and has no test.
+- Small ledgers must commit in an outage, but staged commits and imports need not. A second model proposed that the serving process refuses those while the queue is stalled and has no room.
+  That would keep the history whenever the small steps alone fit. It is untried, and has no test.

@@ -9,10 +9,21 @@
 
 **Cost.** An operator who wants to inspect damaged files has 12 hours to move them. A pending purge takes one more LIST in each round, and while a shard awaits its release, the purged session's bulk objects stay too.
 
-## What has no fix
+## What remains
 
 - **The backup of a restore's source** belongs to another cluster, which may be running. A restore changes nothing of its source, and a purge in a test restore must not erase the live cluster's history.
 - **Bulk objects of a session that only a lost history had.** Their keys have a uid, and only that history's segments, if it uploaded any, map it to an id. A purge of the unknown id is refused, so it reports no completion.
   Deleting all unknown objects [broke a later recovery](bug-purge-keeps-packs-of-a-lost-history.md), so that takes the operator's `discard-lost-history`.
 - **A purge that is pending at the upgrade from 0.3.0, with the backup never on,** [looks exactly like a stale one](stale-archive-state.md), which only some replicas have. All are dropped, or the replicas would differ.
   The session's objects are on the garbage list and are deleted all the same; only the count of pending purges reaches 0 before that.
+
+## Untried fixes
+
+A second model proposed these. None was built, and none has an expected failure.
+
+| Case | Fix |
+| --- | --- |
+| After a forced recovery, a purge completes while `compare-messages` reads, and the record then has the purged message. Reproduced in 2 of 2 runs with a delayed PUT | Write the record as `Unplanned` before the read, as `restore-shard` does, or count each shard that is paused for a recovery as pending |
+| A session that only a lost history had | Write an object from id to uid before the first bulk pack. That cannot help for existing objects. Where the lost segments map the id, accept its purge directly |
+| A pending purge at the upgrade from 0.3.0 | Let every replica replace the stale and the pending purges with one that ends when the garbage list of that moment is empty |
+| A deleted session's id stays in its tombstone, as the manual states | Store a keyed hash, if tombstones are only looked up by id. That changes the format |

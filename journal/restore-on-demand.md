@@ -19,7 +19,14 @@ Only the last was built.
 because the others' queues are minutes long.
 
 It is off by default. The steps taken meanwhile are in no backup, since a base needs the whole shard. And if a source that still runs lets the cut expire, the cluster has acknowledged steps and can never finish.
-Neither has a fix within this mode. No consistent cut has those steps before the other sessions are there, and a restore may not write to its source to keep the cut. The steps are on a quorum and can be exported, and the manual asks for a lost or stopped source.
+Neither is fixed. No consistent cut has those steps before the other sessions are there, and a restore may not write to its source to keep the cut. The steps are on a quorum and can be exported, and the manual asks for a lost or stopped source.
+
+### Untried fixes
+
+A second model proposed these by reading. None writes to the source.
+
+- The command could finish after an expiry, and list the sessions that it can no longer read. Or it could refuse this mode while the source's latest cut advances, or copy the cut's objects first.
+- Only a cluster's restore needs a consistent cut. The new shard could record the admitted sessions' images and records at once, which suffices for a session restore.
 
 ## Measured
 

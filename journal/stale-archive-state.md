@@ -32,4 +32,6 @@ absence a load cannot detect.
 
 A shard whose replicas allocated different sequence numbers under 0.3.0 really differs, and the upgrade stops it.
 
+**Untried** (from a second model). Within one restore point a stage only advances, so at one log index `Running` on any replica disproves `Paused` or `Restoring` on the others. The comparison could adopt that replica instead of stopping the shard.
+
 **Tests.** `purges.rs` and `stale_archive_state.rs` in `crates/state/tests/state`.

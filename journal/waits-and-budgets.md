@@ -99,6 +99,9 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 - A write within 3 s of a delete gets `session_deleted` if it loses a reply, although its session exists again. Only a write that overlaps the delete is undecidable. Two fixes were not built.
   The refusal could state the delete's age, as in 0.3.0, so that a call with a generated key that began later binds again; that relies on the delete's time. And a delete's reply could carry the shard's sequence, which needs no clock but helps only the deleting client.
 - Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.
+- A worker's transaction function runs again after each time limit, without an overall timeout. No fix was attempted.
+- Other nodes' connections count toward `--max-connections`, so idle clients can exclude forwarding. A reserve for them is untried.
+- An owner's restart loses the cached indexes of offloaded sessions, as the manual states. Keeping them in the disk cache is untried.
 
 ## Limits that were judged no bugs
 
