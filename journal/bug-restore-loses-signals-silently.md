@@ -10,8 +10,8 @@
 `idempotency_conflict`. A later fix [reads those signals from the backup](bug-session-restore-loses-signals-of-earlier-runs.md). Refusing for every undone transaction beside a pruned run was rejected, because each
 session with a schedule would then need that flag.
 
-Transactions of 0.4.0 have no such row. So the first `continue_as_new` of a session at cluster version 6 records its LSN. If a workflow has continued as new, the restore reads every undone state before that LSN from the backup, and is refused if it cannot.
+Transactions of 0.4.0 have no such row. So the first start or `continue_as_new` of a session at cluster version 6 records its LSN. If a workflow has continued as new, the restore reads every undone state before that LSN from the backup, and is refused if it cannot.
 
 **Test.** `session_restore::signal_of_an_earlier_run_that_the_backup_lacks_refuses_the_restore_and_then_its_key` and `signal_that_a_transaction_of_the_previous_release_has_sent_to_an_earlier_run_is_delivered_again`.
 
-**Cost.** One more row write for each signal of a transaction, and one lookup for each `continue_as_new`. A restore across the first of those reads each undone step before it, also in a session that 0.4.0 never had. None of this was timed.
+**Cost.** One more row write for each signal of a transaction, and one lookup for each start and `continue_as_new`. A restore across the first of those reads each undone step before it. None of this was timed.

@@ -20,7 +20,7 @@ A signal and its receipt carry that id, so the report also names the sender of a
 | **Pause the workflow that has the sender's id** | The id is the client's own statement that it is the same one |
 
 **Still open.** The rows need the session, so a sender whose creation is repeated only after the release does not pause. Creating it at the release would keep its export from being imported. Messages of 0.3.0, and signals of 0.4.0, name no workflow.
-The report lists all of these.
+[A lost child of the repeated workflow](bug-lost-parent-repeats-message-of-child.md) gets another id. The report lists all of these.
 
 **Test.** ledger `shard_restore::restored_sender_pauses_if_it_cannot_repeat_its_lost_message`, `recovered_messages::recovered_sender_pauses_unless_it_repeats_its_listed_messages` and `repeated_start_of_a_lost_sender_pauses_before_its_message`.
 The open case is `known_issue_lost_sender_whose_session_is_created_after_the_release_pauses`.

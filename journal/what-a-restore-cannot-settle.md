@@ -18,3 +18,16 @@ Two limits could still be removed:
 
 - After a session restore past a `continue_as_new`, the workflow is paused, and a resume does not pause it again before a changed message of the pruned runs. The target pauses or refuses each message that it does not know.
 - `held-work` does not name the targets of the undone messages. A snapshot at `replaced_lsn` has them in the workflow's journal.
+
+## Untried fixes
+
+A second reader, a model tester, found that some rows above overlook a fix. None of these has been built, so those cases are open and not impossible.
+
+| Case | Fix to try |
+| --- | --- |
+| The start of the signalled workflow is lost | Keep the signal under the workflow's id, like a lost sender's messages, and pause the next workflow with that id before it takes the signal |
+| A redelivered message has another outcome | The comparison has the first outcome. Give a signal that decision, and pause a callee before its first step after an error, or before a reply that differs |
+| A session restore's rerun takes another path | `check_end` tests only the messages of a shard's report. Testing every `sent:` row would pause the rerun before its end |
+| An omitted external call after `restore-shard --at` or a forced recovery | The bucket often has the lost steps, and so a record of their calls, though not of the last seconds |
+| A `HashMap` input | Derive message ids from JSON with sorted keys, in a new journal version. A `HashSet` stays an assumption |
+| Lost sends after a forced recovery without a backup | A scan of all sessions can list the starts whose position is above their sender's last sequence number. Lost received messages stay unknown |

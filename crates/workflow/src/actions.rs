@@ -192,6 +192,9 @@ impl ActionWriter<'_> {
             let (_, is_inserted) = start.insert_workflow(step, self.session.id(), &mut tasks)?;
             new_starts.extend(is_inserted.then_some(start));
         }
+        if !new_starts.is_empty() {
+            signals::record_complete_rows(step, self.actions.runtime.engine.get_cluster_version())?;
+        }
         for [id, name, payload] in &self.actions.signals {
             let row = find_workflow(step.get_engine_connection(), id)?;
             tasks.extend(signals::buffer_signal(step, &row, id, name, payload)?);

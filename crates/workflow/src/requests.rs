@@ -182,6 +182,7 @@ impl SessionWorkflows<'_> {
             let (key, is_new) = request.insert_workflow(step, session.id(), tasks)?;
             if is_new {
                 request.append_journal(step)?;
+                tables::signals::record_complete_rows(step, self.runtime.engine.get_cluster_version())?;
             }
             is_inserted.store(is_new, Ordering::Relaxed);
             let is_own = is_new || lifecycle::is_started_by(step.get_engine_connection(), key, request.key_hash)?;

@@ -176,7 +176,7 @@ impl RestoreRequest {
                 &signalling_transaction_lsns[..signalling_transaction_lsns.len().min(MAX_NAMED_LOSS_COUNT)]
             ));
         }
-        if problems.is_empty() && !pruned_signals.covers_unrecorded_steps(search, restored_lsn) {
+        if !pruned_signals.covers_unrecorded_steps(search, restored_lsn) {
             problems.push(format!(
                 "{} workflows have continued as new since, and lose any signals that transactions up to LSN {} sent them",
                 search.keys.len(),

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use object_store::ObjectStoreExt;
@@ -45,13 +46,21 @@ fn create_app() -> App {
             match kind.as_str() {
                 "start" => drop(context.send(target, "credit", value).await?),
                 "call" => context.call::<()>(target, "credit", value).await?,
+                "wait" => drop(context.wait_for_signal::<String>(value).await?),
                 "post" => post_item(&context, value.clone()).await?,
                 _ => context.send_signal(target, "relay", "note", value).await?,
             }
         }
         if messages.is_empty() { context.continue_as_new(&()).await } else { Ok(()) }
     };
-    App::new().workflow("credit", credit).workflow("transfer", transfer).workflow("relay", relay)
+    let delegate = async |context: Context, (sender, target): (String, String)| {
+        context.call::<()>(&sender, "transfer", &target).await
+    };
+    App::new()
+        .workflow("delegate", delegate)
+        .workflow("credit", credit)
+        .workflow("transfer", transfer)
+        .workflow("relay", relay)
 }
 
 struct Fixture {
@@ -429,6 +438,76 @@ async fn known_issue_lost_sender_whose_session_is_created_after_the_release_paus
     let items = fixture.list_items().await;
     assert!(items != ["credit lost"; 2], "the repeat has credited twice");
     assert_eq!(items, ["credit lost"]);
+}
+
+/// See `journal/bug-lost-parent-repeats-message-of-child.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the repeat has credited twice")]
+async fn known_issue_repeated_start_pauses_before_the_message_of_its_child() {
+    let mut fixture = Fixture::start().await;
+    let (survivor, input) = (fixture.copy_shard(1), json!([fixture.sessions[2], fixture.sessions[0]]));
+    fixture.start_workflow(&fixture.sessions[2], "lost", "delegate", input.clone()).await;
+    fixture.wait_until_idle().await;
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    // The repeated start gets another key, so its child has another id even in the same millisecond.
+    fixture.start_workflow(&fixture.sessions[2], "other", "relay", Value::Null).await;
+    fixture.release_workflows(&report).await;
+    fixture.start_workflow(&fixture.sessions[2], "lost", "delegate", input).await;
+    fixture.wait_until_idle().await;
+    let credit_count = fixture.query_value(&fixture.sessions[0], "SELECT count(*) FROM items").await;
+    assert!(credit_count != 2, "the repeat has credited twice");
+    assert_eq!(credit_count, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn release_delivers_signals_again_above_the_limit_of_unconsumed_signals() {
+    let mut fixture = Fixture::start().await;
+    let target = fixture.sessions[0].clone();
+    let messages = json!([["wait", "", "first"], ["wait", "", "note"], ["wait", "", "end"]]);
+    fixture.send_request("POST", &target, "workflows/relay/signals/messages", messages).await.expect_ok();
+    fixture.wait_until_idle().await;
+    for count in [100; 99].into_iter().chain([99]) {
+        let signals = vec![json!({"id": "relay", "name": "note", "payload": "old"}); count];
+        let body = json!({"statements": [], "workflows": {"signal": signals}});
+        fixture.send_request("POST", &target, "transactions", body).await.expect_ok();
+    }
+    let survivor = fixture.copy_shard(0);
+    // The lost steps consume one of the 9,999 signals, so the limit allows two more.
+    fixture.send_request("POST", &target, "workflows/relay/signals/first", json!("")).await.expect_ok();
+    fixture.wait_until_idle().await;
+    fixture.send_relay_messages("relay", &[("signal", 0, "a"), ("signal", 0, "b")]).await;
+    assert_eq!(fixture.get_sender_status("relay").await, "completed");
+    fixture.recover_shards([survivor]).await;
+    let report = fixture.compare_messages().await;
+    fixture.release_workflows(&report).await;
+    let count_sql = "SELECT count(*) FROM _quirelog_workflow_inbox WHERE name = 'signal:note'";
+    assert_eq!(fixture.query_value(&target, count_sql).await, 10_001, "{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redelivered_signal_is_listed_after_the_loss_of_its_sender() {
+    let mut fixture = Fixture::start().await;
+    let (sender, target) = (fixture.sessions[2].clone(), fixture.sessions[0].clone());
+    fixture.start_workflow(&target, "other", "relay", Value::Null).await;
+    fixture.wait_until_idle().await;
+    let [target_survivor, sender_survivor] = [0, 1].map(|shard| fixture.copy_shard(shard));
+    fixture.start_workflow(&sender, "lost", "relay", Value::Null).await;
+    fixture.send_relay_messages("lost", &[("signal", 0, "a")]).await;
+    fixture.recover_shards([target_survivor]).await;
+    let report = fixture.compare_messages().await;
+    // This row of the inbox has a higher sequence number than the redelivered signal.
+    fixture.backup.cluster.clock.offset_ms.fetch_add(10, Ordering::Relaxed);
+    fixture.send_request("POST", &target, "workflows/other/signals/unrelated", Value::Null).await.expect_ok();
+    fixture.release_workflows(&report).await;
+
+    fixture.recover_shards([sender_survivor]).await;
+    let report = fixture.compare_messages().await;
+    assert_eq!(report["lost_sends"][0]["inbox_messages"][0]["value"], "\"a\"", "{report}");
+    fixture.release_workflows(&report).await;
+    fixture.start_workflow(&sender, "lost", "relay", Value::Null).await;
+    fixture.send_relay_messages("lost", &[("signal", 0, "a")]).await;
+    assert_eq!(fixture.get_sender_status("lost").await, "paused");
 }
 
 // The switch applies to one thread, so the runtime must have no other.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use quirelog::server::EngineConfig;
+use quirelog::workflow::{Winner, race};
 use quirelog::{App, Context};
 use quirelog_engine::clock::format_time;
 use quirelog_faults::{Switch, set_thread_switch};
@@ -106,7 +107,16 @@ fn create_app(call_keys: Arc<Mutex<Vec<String>>>) -> App {
         post_item(&context, "draft").await?;
         context.call::<i64>("a", "confirm", &()).await
     };
+    let decide = async |context: Context, (): ()| {
+        context.wait_for_signal::<String>("start").await?;
+        let (approve, reject) =
+            (context.wait_for_signal::<String>("approve"), context.wait_for_signal::<String>("reject"));
+        let (Winner::First(decision) | Winner::Second(decision)) = race(approve, reject).await;
+        post_item(&context, &decision?).await?;
+        context.wait_for_signal::<()>("end").await
+    };
     App::new()
+        .workflow("decide", decide)
         .workflow("issue", issue)
         .workflow("send_item", async |context: Context, item: String| context.send("a", "post", &item).await)
         .workflow("announce", announce)
@@ -168,6 +178,29 @@ impl Fixture {
         self.backup.api.post("/v1/sessions/a/workflows/collector/signals/item", json!(item)).await.expect_ok();
         wait_until(async || count_items().await != old_count).await;
         self.wait_for_status("a", "collector", "waiting").await;
+    }
+
+    /// Returns the LSN of the transaction.
+    async fn send_signal_in_transaction(&self, id: &str, name: &str, payload: &str) -> Value {
+        let body = json!({"statements": [], "workflows": {"signal": [{"id": id, "name": name, "payload": payload}]}});
+        self.backup.api.post("/v1/sessions/a/transactions", body).await.expect_ok()["lsn"].take()
+    }
+
+    /// As `send_item`, from a transaction whose LSN it returns.
+    async fn send_item_in_transaction(&self, item: &str) -> Value {
+        let lsn = self.send_signal_in_transaction("collector", "item", item).await;
+        wait_until(async || self.list_items("a").await.as_str().is_some_and(|items| items.ends_with(item))).await;
+        self.wait_for_status("a", "collector", "waiting").await;
+        lsn
+    }
+
+    /// The checkpoint keeps the states of `commit` out of the tail of the next image too.
+    async fn run_in_unreadable_gap(&self, commit: impl Future) {
+        let commit_and_checkpoint = async {
+            commit.await;
+            self.backup.api.run_maintenance("a", "checkpoint").await;
+        };
+        self.backup.run_in_gap(commit_and_checkpoint).await;
     }
 
     /// Checks that the restore is refused with `expected_detail` and changes nothing, and then accepts the loss.
@@ -1044,12 +1077,12 @@ async fn signals_of_earlier_runs_are_delivered_again_in_their_order() {
 #[tokio::test]
 async fn signal_that_a_transaction_of_the_previous_release_has_sent_to_an_earlier_run_is_delivered_again() {
     let fixture = Fixture::start().await;
+    set_thread_switch(Switch::NoRestoreRecords, true);
     fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
     fixture.send_item("1").await;
     let lsn = fixture.get_lsn().await;
     let body =
         json!({"statements": [], "workflows": {"signal": [{"id": "collector", "name": "item", "payload": "2"}]}});
-    set_thread_switch(Switch::NoRestoreRecords, true);
     fixture.backup.api.post("/v1/sessions/a/transactions", body).await.expect_ok();
     set_thread_switch(Switch::NoRestoreRecords, false);
     let rows_sql = "SELECT count(*) FROM _quirelog_workflow_senders WHERE origin GLOB 'signalled:?*'";
@@ -1058,6 +1091,94 @@ async fn signal_that_a_transaction_of_the_previous_release_has_sent_to_an_earlie
     fixture.wait_for_status("a", "collector", "waiting").await;
     fixture.restore(lsn).await;
     assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refusal_names_the_transactions_that_signalled_a_pruned_run_of_a_later_workflow() {
+    for precedes_last_run in [true, false] {
+        let fixture = Fixture::start().await;
+        let lsn = fixture.get_lsn().await;
+        fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+        let mut lost_lsns = Vec::new();
+        for item in ["1", "2"] {
+            if precedes_last_run {
+                lost_lsns.push(fixture.send_item_in_transaction(item).await);
+            } else {
+                fixture.send_item(item).await;
+                let sql = "SELECT max(lsn) FROM _quirelog_journal WHERE kind = 'workflow_signal'";
+                lost_lsns.push(fixture.backup.api.query_value("a", sql).await);
+            }
+        }
+        fixture.send_item_in_transaction("3").await;
+        fixture.restore_with_loss(lsn, &format!("at the LSNs [{}, {}]; choose", lost_lsns[0], lost_lsns[1])).await;
+        assert_eq!(fixture.get_undone_work().await["signal_count"], 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accepted_loss_delivers_no_signal_of_a_transaction_that_the_refusal_has_named() {
+    for is_started_later in [false, true] {
+        let fixture = Fixture::start().await;
+        let first_lsn = fixture.get_lsn().await;
+        fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+        let lsn = if is_started_later { first_lsn } else { fixture.get_lsn().await };
+        fixture.run_in_unreadable_gap(fixture.send_item_in_transaction("1")).await;
+        fixture.send_item_in_transaction("2").await;
+        let last_lsn = fixture.send_item_in_transaction("3").await;
+        fixture.restore_with_loss(lsn, &format!("the last at the LSNs [{last_lsn}]")).await;
+        assert_eq!(fixture.get_undone_work().await["signal_count"], 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn gap_before_the_first_continue_as_new_of_a_schedule_does_not_refuse_the_restore() {
+    let fixture = Fixture::start().await;
+    fixture.start_workflow("a", "nightly", "tick", json!(1), "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    fixture.run_in_unreadable_gap(fixture.backup.insert_values(&["1", "2"])).await;
+    fixture.advance_clock(HOUR_MS + HOUR_MS / 2);
+    fixture.wait_for_items("1,2,tick 1").await;
+    fixture.wait_for_status("a", "nightly", "waiting").await;
+    fixture.restore(lsn).await;
+}
+
+/// Both signals of `names` arrive before the workflow races them. Returns its decision before and after a restore.
+async fn rerun_race_of_signals(names: [&str; 2], uses_transactions: bool) -> [Value; 2] {
+    let fixture = Fixture::start().await;
+    let wait_for_decision = async || {
+        wait_until(async || !fixture.list_items("a").await.is_null()).await;
+        fixture.list_items("a").await
+    };
+    fixture.start_workflow("a", "invoice", "decide", Value::Null, "waiting").await;
+    let lsn = fixture.get_lsn().await;
+    for name in names.into_iter().chain(["start"]) {
+        if uses_transactions {
+            fixture.send_signal_in_transaction("invoice", name, name).await;
+        } else {
+            fixture.send_signal("invoice", name, json!(name)).await;
+        }
+        fixture.advance_clock(10);
+    }
+    let first_decision = wait_for_decision().await;
+    fixture.restore(lsn).await;
+    fixture.release(json!({"rewound": "rerun", "signals": "redeliver"})).await.expect_ok();
+    [first_decision, wait_for_decision().await]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn redelivered_signals_of_different_names_keep_their_order() {
+    for names in [["approve", "reject"], ["reject", "approve"]] {
+        assert_eq!(rerun_race_of_signals(names, false).await, [names[0]; 2]);
+    }
+}
+
+/// See `journal/bug-redelivery-reorders-signal-names.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rerun took the second signal")]
+async fn known_issue_redelivered_signals_of_transactions_keep_their_order() {
+    let decisions = rerun_race_of_signals(["approve", "reject"], true).await;
+    assert!(decisions != ["approve", "reject"], "the rerun took the second signal");
+    assert_eq!(decisions, ["approve"; 2]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

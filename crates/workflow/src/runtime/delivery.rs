@@ -233,6 +233,9 @@ async fn apply_messages(
                     accepted_messages.push(message);
                 }
             }
+            if accepted_messages.iter().any(|message| matches!(message, Message::Start { .. })) {
+                signals::record_complete_rows(step, runtime.engine.get_cluster_version())?;
+            }
             apply_redelivery(step, batch)?;
             undone::record_lost_starts(step, &batch.lost_starts, retention_ms)?;
             tables::update_summary(step)?;

@@ -628,9 +628,7 @@ impl Executor<'_> {
                 Exit::ContinuedAsNew { input } => {
                     row.restart(db, input, transaction.time_ms)?;
                     self.unrepeated_messages.keep_listed_rows(db, row.key)?;
-                    if self.runtime.engine.get_cluster_version() >= signals::FIRST_RECORDING_VERSION {
-                        signals::record_complete_rows(db, transaction.step.lsn())?;
-                    }
+                    signals::record_complete_rows(transaction.step, self.runtime.engine.get_cluster_version())?;
                     next_mark.iter().try_for_each(|mark| mark.write_row(db, row.key))?;
                     transaction.tasks.push(Task::Execute(row.key));
                 }

@@ -19,7 +19,7 @@ const MAX_PAYLOAD_BYTES: usize = 64 << 20;
 /// What the comparison of a restore needs to know.
 #[derive(Default)]
 pub struct SignalSearch {
-    /// Of the restored workflows that have continued as new since.
+    /// Of the restored workflows that have continued as new since, and of such later ones that a transaction has signalled.
     pub keys: BTreeSet<i64>,
     /// Of the steps that have sent signals. A transaction names the previous one that signalled its workflow.
     pub lsns: BTreeSet<u64>,
@@ -67,9 +67,13 @@ impl PrunedSignals {
         self.signals_by_key.get(&key).map_or(&[], Vec::as_slice)
     }
 
+    pub fn has_searched(&self, key: i64) -> bool {
+        self.keys.contains(&key)
+    }
+
     /// Whether `list_signals` has all signals of the workflow `key` from the transaction at `lsn`, and from the earlier ones.
     pub fn covers_transaction(&self, key: i64, lsn: u64) -> bool {
-        self.failure.is_none() && self.keys.contains(&key) && self.searched_lsns.contains(&lsn)
+        self.failure.is_none() && self.has_searched(key) && self.searched_lsns.contains(&lsn)
     }
 
     /// Whether `list_signals` has the signals that transactions of release 0.4.0 have sent to the workflows of `search`.

@@ -174,7 +174,7 @@ impl SessionVisitor for ArrivalSearch {
                             target: range.range.get_session().clone(),
                             target_lsn: lsn,
                             started_workflows: traffic::list_workflows_after(db, self.last_keys)?,
-                            inbox_messages: traffic::list_inbox_messages_after(db, self.last_keys)?,
+                            inbox_messages: traffic::list_inbox_messages_after(db, self.last_keys, lsn)?,
                         };
                         self.arrivals.push((OutboxPosition { origin: origin.clone(), sequence }, send));
                     }

@@ -23,7 +23,7 @@ use crate::runtime::Task;
 pub const JOURNAL_KIND: &str = "workflow_signal";
 pub const REFUSAL_JOURNAL_KIND: &str = "workflow_refusal";
 /// From this cluster version on, every process calls `record_transaction_signal`.
-pub const FIRST_RECORDING_VERSION: u32 = 6;
+const FIRST_RECORDING_VERSION: u32 = 6;
 const MAX_BUFFERED_SIGNAL_COUNT: u32 = 10_000;
 /// The id of a signal is derived from all of its parts, so its request hash need not cover them.
 const REQUEST_HASH: u64 = 0;
@@ -36,7 +36,8 @@ pub fn buffer_signal(step: &Step<'_>, row: &WorkflowRow, id: &str, name: &str, p
     buffer_signal_at(step, row, id, name, payload, None)
 }
 
-/// With `past_arrival_ms`, the signal precedes the timeouts that have passed since that time.
+/// With `past_arrival_ms`, the signal precedes the timeouts that have passed since that time. `MAX_BUFFERED_SIGNAL_COUNT` does not
+/// apply to it, because no workflow consumes signals during the release that delivers it again.
 fn buffer_signal_at(
     step: &Step<'_>,
     row: &WorkflowRow,
@@ -49,7 +50,7 @@ fn buffer_signal_at(
         return Err(lifecycle::build_ended_error(id, row.status));
     }
     let db = step.get_engine_connection();
-    if inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
+    if past_arrival_ms.is_none() && inbox::count_signals(db, row.key)? >= MAX_BUFFERED_SIGNAL_COUNT {
         let detail = format!("workflow {id:?} has {MAX_BUFFERED_SIGNAL_COUNT} unconsumed signals");
         return Err(Error::new(ErrorCode::Overloaded, detail));
     }
@@ -143,9 +144,19 @@ fn check_receiver(db: &Connection, row: &WorkflowRow, signal: &Signal) -> Result
 }
 
 /// The request hash that a client's signal with these contents has. The entry of a workflow's signal has it as its reply.
-fn hash_contents(workflow_id: &str, name: &str, payload: &str) -> u64 {
+pub(super) fn hash_contents(workflow_id: &str, name: &str, payload: &str) -> u64 {
     // A workflow may send a payload that is nested too deeply for a request.
     hash_request(&[workflow_id, name], payload).unwrap_or_default()
+}
+
+/// The `hash_contents` of the workflow's signal that the step at `lsn` has accepted, if any.
+pub(super) fn find_accepted_hash(db: &Connection, lsn: u64) -> Result<Option<u64>> {
+    if !db.table_exists(Some("main"), "_quirelog_journal")? {
+        return Ok(None);
+    }
+    let sql = "SELECT (SELECT reply FROM _quirelog_journal WHERE lsn = ?1 AND kind = ?2)";
+    let reply: Option<Vec<u8>> = query_value(db, sql, (lsn as i64, JOURNAL_KIND))?;
+    Ok(reply.and_then(|reply| reply.try_into().ok()).map(u64::from_le_bytes))
 }
 
 /// Records that the transaction at `lsn` sends a signal to the workflow `key`. Its journal entry does not show that. The row
@@ -165,13 +176,17 @@ pub fn find_transaction_signal(db: &Connection, key: i64, after_lsn: Lsn) -> Res
     Ok(query_value::<Option<i64>>(db, sql, [key, after_lsn.0 as i64])?.map(|lsn| Lsn(lsn as u64)))
 }
 
-/// Records that every transaction after `lsn` has its row `signalled:KEY`, unless that is known of an earlier LSN. Call it only
-/// once no process of release 0.4.0 can join the cluster.
-pub fn record_complete_rows(db: &Connection, lsn: Lsn) -> Result<()> {
-    execute(db, "INSERT OR IGNORE INTO _quirelog_workflow_senders VALUES ('signalled:', ?1)", [lsn.0 as i64]).map(drop)
+/// Records that every transaction after `step` has its row `signalled:KEY`, unless that is known of an earlier step, or a process
+/// of release 0.4.0 can join at `cluster_version`. Call it when a run begins.
+pub fn record_complete_rows(step: &Step<'_>, cluster_version: u32) -> Result<()> {
+    if cluster_version < FIRST_RECORDING_VERSION || has_switch(Switch::NoRestoreRecords) {
+        return Ok(());
+    }
+    let sql = "INSERT OR IGNORE INTO _quirelog_workflow_senders VALUES ('signalled:', ?1)";
+    execute(step.get_engine_connection(), sql, [step.lsn().0 as i64]).map(drop)
 }
 
-/// The argument of the first `record_complete_rows`.
+/// The LSN that `record_complete_rows` has stored.
 pub(super) fn find_last_unrecorded_lsn(db: &Connection) -> Result<Option<u64>> {
     let sql = "SELECT (SELECT sequence FROM _quirelog_workflow_senders WHERE origin = 'signalled:')";
     Ok(query_value::<Option<i64>>(db, sql, [])?.map(|lsn| lsn as u64))

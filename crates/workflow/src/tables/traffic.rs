@@ -7,7 +7,7 @@ use quirelog_engine::error::{ErrorCode, Result};
 use quirelog_format::SessionId;
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{Json, build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value};
+use super::{Json, build_corruption_error, has_tables, lifecycle, lineage, outbox, query_value, signals};
 use crate::message::{Message, MessageBatch};
 use crate::shard_restore::SignalReceipt;
 use crate::{InboxMessage, StartedWorkflow};
@@ -113,8 +113,33 @@ pub fn list_workflows_after(db: &Connection, keys: LastKeys) -> Result<Vec<Start
     Ok(workflows)
 }
 
-/// The tables must exist.
-pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys) -> Result<Vec<InboxMessage>> {
+/// The signal of a workflow that the step at `lsn` has accepted. A redelivery gives it a past sequence number, which can be below
+/// `LastKeys::inbox`, but it is the last signal of its receiver.
+fn find_accepted_signal(db: &Connection, lsn: u64) -> Result<Option<InboxMessage>> {
+    let Some(hash) = signals::find_accepted_hash(db, lsn)? else { return Ok(None) };
+    let sql = "SELECT id, inbox.name, inbox.output, max(sequence) \
+        FROM _quirelog_workflow_inbox AS inbox JOIN _quirelog_workflows USING (key) \
+        WHERE id NOT NULL AND inbox.name GLOB 'signal:*' GROUP BY key";
+    for row in db.prepare_cached(sql)?.query_map([], |row| <(String, String, String, i64)>::try_from(row))? {
+        let (workflow_id, name, value, _) = row?;
+        if signals::hash_contents(&workflow_id, &name["signal:".len()..], &value) == hash {
+            let (sent_by, is_sender_restored, receipt) = (None, None, None);
+            return Ok(Some(InboxMessage {
+                workflow_id,
+                name,
+                value,
+                is_error: false,
+                sent_by,
+                is_sender_restored,
+                receipt,
+            }));
+        }
+    }
+    Ok(None)
+}
+
+/// The rows that the step at `lsn` has added to the state of `keys`. The tables must exist.
+pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys, lsn: u64) -> Result<Vec<InboxMessage>> {
     let sql = "SELECT id, inbox.name, coalesce(inbox.error, inbox.output), inbox.error NOT NULL \
         FROM _quirelog_workflow_inbox AS inbox JOIN _quirelog_workflows USING (key) \
         WHERE sequence > ?1 AND id NOT NULL AND (inbox.name GLOB 'reply:*' OR inbox.name GLOB 'signal:*') ORDER BY sequence";
@@ -124,6 +149,9 @@ pub fn list_inbox_messages_after(db: &Connection, keys: LastKeys) -> Result<Vec<
         Ok(InboxMessage { workflow_id, name, value, is_error, sent_by: None, is_sender_restored: None, receipt: None })
     })?;
     let mut messages = messages.collect::<rusqlite::Result<Vec<_>>>()?;
+    if !messages.iter().any(|message| message.name.starts_with("signal:")) {
+        messages.extend(find_accepted_signal(db, lsn)?);
+    }
     // A signal is the last message of its step, so its receipt is the last one that the step has enqueued.
     if let Some(signal) = messages.last_mut().filter(|message| message.name.starts_with("signal:")) {
         let sql = "SELECT target, message FROM _quirelog_workflow_outbox ORDER BY sequence DESC LIMIT 1";

@@ -117,7 +117,8 @@ pub fn record_undone_workflows(
     }
     // Otherwise a release has discarded the remaining ones, or their workflows have ended in the restored state.
     if comparison.has_pruned_runs {
-        comparison.losses.signal_lsns = comparison.accepted_signals.into_sorted_lsns();
+        comparison.losses.signal_lsns.extend(comparison.accepted_signals.into_sorted_lsns());
+        comparison.losses.signal_lsns.sort_unstable();
     }
     let Losses { signal_lsns, search, .. } = &mut comparison.losses;
     search.lsns.extend(signal_lsns.iter().map(|lsn| *lsn as u64));
@@ -167,7 +168,7 @@ impl Comparison<'_> {
         if !self.has_pruned_replaced_run(row, &replaced_row)? {
             mark.counts = self.count_undone_steps(row, &replaced_row, kind)?;
         }
-        mark.signal_sequences = self.copy_signals(row, &replaced_row)?;
+        mark.signal_sequences = self.copy_signals(row, &replaced_row, kind)?;
         if row.journal_key == replaced_row.journal_key {
             copy_messages(self.replaced.connection, self.restored, key, row.journal_key)?;
             copy_steps(self.replaced.connection, self.restored, key, row.journal_key)?;
@@ -186,7 +187,7 @@ impl Comparison<'_> {
             || is_newly_cancelled
             || (!replaced_row.status.is_active() && replaced_row.status != row.status);
         let has_earlier_mark = self.merge_earlier_marks(&mut mark, row)?;
-        self.check_pruned_runs(row, &replaced_row)?;
+        self.check_pruned_runs(row, &replaced_row, kind)?;
         self.has_pruned_runs |= mark.counts.has_continued_as_new;
         if row.status == Status::Failed
             && mark.replaced_status != Some(Status::Failed)
@@ -252,17 +253,22 @@ impl Comparison<'_> {
         restore_mark.write_row(self.restored, row.key)
     }
 
-    /// Records what is lost with the runs between those of `row` and `replaced_row`, if they differ.
-    fn check_pruned_runs(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<()> {
+    /// Records what is lost with the runs between those of `row` and `replaced_row`, if they differ, or with those before a copied start.
+    fn check_pruned_runs(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow, kind: UndoneKind) -> Result<()> {
         let replaced = self.replaced.connection;
-        let is_same_run = row.journal_key == replaced_row.journal_key;
+        let is_later_run = is_copied_later_run(row, kind);
+        let is_same_run = row.journal_key == replaced_row.journal_key && !is_later_run;
         self.losses.search.keys.extend((row.journal_key < replaced_row.journal_key).then_some(row.key));
         if let Some(lsn) = signals::find_transaction_signal(replaced, row.key, self.restored_lsn)? {
+            self.losses.search.keys.extend(is_later_run.then_some(row.key));
             if is_same_run || self.pruned_signals.covers_transaction(row.key, lsn.0) {
                 signals::record_transaction_signal(self.restored, row.key, lsn)?;
             } else {
                 self.losses.signalling_transaction_lsns.push(lsn.0);
-                self.losses.search.lsns.extend((row.journal_key < replaced_row.journal_key).then_some(lsn.0));
+                self.losses
+                    .search
+                    .lsns
+                    .extend((is_later_run || row.journal_key < replaced_row.journal_key).then_some(lsn.0));
             }
         }
         let has_uncounted_runs = journal::read_last_version_1_key(replaced)?.min(replaced_row.journal_key)
@@ -321,12 +327,18 @@ impl Comparison<'_> {
 
     /// Adds the signals that only `replaced_row` has received to the inbox of `row`, and returns their sequence numbers. They
     /// keep their arrival times, so a timeout that has passed since does not overtake them.
-    fn copy_signals(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<i64>> {
-        let mut signals = self.list_later_signals(row, replaced_row)?;
-        // A consumed signal arrived before the later ones of its name.
+    fn copy_signals(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow, kind: UndoneKind) -> Result<Vec<i64>> {
+        let mut signals = self.list_later_signals(row, replaced_row, kind)?;
+        let is_ordered = has_arrival_lsns(&signals);
+        if is_ordered {
+            signals.sort_by_key(|(lsn, _)| *lsn);
+        }
+        let mut signals = Vec::from_iter(signals.into_iter().map(|(_, signal)| signal));
+        // A consumed signal arrived before the later ones. Without the LSNs, only their order within each name is known.
         let mut next_arrivals_ms = BTreeMap::new();
         for signal in signals.iter_mut().rev() {
-            let next_arrival_ms = next_arrivals_ms.entry(signal.name.clone()).or_insert(u64::MAX);
+            let next_arrival_ms =
+                next_arrivals_ms.entry((!is_ordered).then(|| signal.name.clone())).or_insert(u64::MAX);
             *next_arrival_ms = signal.arrival_ms.min(*next_arrival_ms);
             signal.arrival_ms = *next_arrival_ms;
         }
@@ -340,8 +352,13 @@ impl Comparison<'_> {
         signals.into_iter().map(insert_signal).collect()
     }
 
-    /// The signals of `replaced_row` that `row` has not received.
-    fn list_later_signals(&mut self, row: &WorkflowRow, replaced_row: &WorkflowRow) -> Result<Vec<Signal>> {
+    /// The signals of `replaced_row` that `row` has not received, each with the LSN of its arrival if that is known.
+    fn list_later_signals(
+        &mut self,
+        row: &WorkflowRow,
+        replaced_row: &WorkflowRow,
+        kind: UndoneKind,
+    ) -> Result<Vec<(Option<u64>, Signal)>> {
         let mut signals = list_signals(self.replaced.connection, replaced_row)?;
         let is_same_run = row.journal_key == replaced_row.journal_key;
         if is_same_run {
@@ -354,14 +371,20 @@ impl Comparison<'_> {
                 count.filter(|count| **count > 0).map(|count| *count -= 1).is_none()
             });
         }
+        let id = read_id(self.restored, row.key)?;
+        if is_copied_later_run(row, kind) {
+            return self.list_last_run_signals(row.key, &id, signals);
+        }
         // Neither state has what the earlier runs consumed, so between two runs only the LSN of its arrival shows a signal as new.
-        let (id, mut later_signals, mut lost_lsn) = (read_id(self.restored, row.key)?, Vec::new(), None);
+        let (mut later_signals, mut lost_lsn) = (Vec::new(), None);
+        let loses_transactions = self.loses_transaction_signals(row.key)?;
         for (lsn, signal @ Signal { name, payload, .. }) in self.pruned_signals.list_signals(row.key) {
-            if *lsn > self.last_restore_lsn {
+            let is_from_transaction = !self.accepted_signals.has_signal_at(*lsn, &id, name, payload);
+            if *lsn <= self.last_restore_lsn {
+                lost_lsn = is_from_transaction.then_some(*lsn).or(lost_lsn);
+            } else if !(is_from_transaction && loses_transactions) {
                 self.accepted_signals.remove_signal_at(*lsn, &id, name, payload);
                 later_signals.push((Some(*lsn), signal.clone()));
-            } else if !self.accepted_signals.has_signal_at(*lsn, &id, name, payload) {
-                lost_lsn = Some(*lsn);
             }
         }
         self.losses.signalling_transaction_lsns.extend(lost_lsn);
@@ -374,8 +397,56 @@ impl Comparison<'_> {
         if pruned_count > 0 {
             later_signals.sort_by_key(|(lsn, _)| *lsn);
         }
-        Ok(later_signals.into_iter().map(|(_, signal)| signal).collect())
+        Ok(later_signals)
     }
+
+    /// Whether the search is incomplete for the workflow `key`. The refusal then names all of its transactions' signals as lost, so
+    /// none of them may be copied.
+    fn loses_transaction_signals(&self, key: i64) -> Result<bool> {
+        let last_lsn = signals::find_transaction_signal(self.replaced.connection, key, self.restored_lsn)?;
+        Ok(match last_lsn {
+            Some(lsn) => !self.pruned_signals.covers_transaction(key, lsn.0),
+            None => self.pruned_signals.failure.is_some() && self.pruned_signals.has_searched(key),
+        })
+    }
+
+    /// For a copied start whose earlier runs cannot be taken again. `signals` are those of its last run. Records the other signals
+    /// of transactions as lost.
+    fn list_last_run_signals(
+        &mut self,
+        key: i64,
+        id: &str,
+        signals: Vec<Signal>,
+    ) -> Result<Vec<(Option<u64>, Signal)>> {
+        let loses_transactions = self.loses_transaction_signals(key)?;
+        let mut transaction_lsns = BTreeMap::<_, Vec<_>>::new();
+        for (lsn, Signal { name, payload, .. }) in self.pruned_signals.list_signals(key) {
+            if !loses_transactions && !self.accepted_signals.has_signal_at(*lsn, id, name, payload) {
+                transaction_lsns.entry((name.clone(), payload.clone())).or_default().push(*lsn);
+            }
+        }
+        let mut last_run_signals = Vec::new();
+        for signal in signals.into_iter().rev() {
+            let lsn = self.accepted_signals.remove_signal(id, &signal.name, &signal.payload);
+            let lsn = lsn.or_else(|| transaction_lsns.get_mut(&(signal.name.clone(), signal.payload.clone()))?.pop());
+            last_run_signals.extend((lsn.is_some() || !loses_transactions).then_some((lsn, signal)));
+        }
+        last_run_signals.reverse();
+        self.losses.signal_lsns.extend(transaction_lsns.into_values().flatten().map(|lsn| lsn as i64));
+        Ok(last_run_signals)
+    }
+}
+
+/// Whether `row` is from `copy_start`, for a workflow that has continued as new.
+fn is_copied_later_run(row: &WorkflowRow, kind: UndoneKind) -> bool {
+    kind != UndoneKind::Rewound && row.journal_key > row.key
+}
+
+/// Whether each signal has an LSN, and those agree with the order within each name. An LSN is matched by the signal's contents, so
+/// it can be that of an equal signal which a release has discarded.
+fn has_arrival_lsns(signals: &[(Option<u64>, Signal)]) -> bool {
+    let mut last_lsns = BTreeMap::new();
+    signals.iter().all(|(lsn, signal)| lsn.is_some() && last_lsns.insert(&signal.name, *lsn).flatten() <= *lsn)
 }
 
 /// Inserts the workflow `key` of `replaced` as it was at the start of its current run, and pauses it. Returns `None` if an
