@@ -29,3 +29,4 @@ Only the time of a restriction changed, and the model check lets a replica take 
 
 Two restored disks and a silent third voter are three faults, so the other four go on, and the serving processes stop the shard as rolled back. The third voter then never catches up, since its committed log conflicts with the leader's.
 A forced recovery on all five chose the later term and lost its steps. One with that voter as the only survivor lost none, and the runbook now says so.
+That loss is an open bug. An untried fix, from a second reader: the survivors can see that a log conflicts with the chosen one below its own commit index, and could refuse until the operator names one of them.

@@ -1,21 +1,25 @@
-# One kill during a step paused a workflow that an earlier kill had made a suspect
+# One kill during a step pauses a workflow that an earlier kill made a suspect
+
+**Status.** Open.
 
 **Found by** an independent model tester of limits and tiers.
 
 **Symptom.** A serving process was killed within 1 s after an overdue workflow had committed a step. Its successor was killed once during the next step. The workflow, a
 `sql_script`, was paused with "its code ended a serving process". With 1.5 s before the first kill it completed.
 
-**Cause.** The tracking ends up to 1 s after the commit, and the control group's evidence named only the workflow. So progress that was not reported did not clear it.
+**Cause.** By reading: `crates/workflow/src/runtime/crashes.rs` ends the tracking up to 1 s after the commit, and `crates/state/src/control/crash_table.rs` stores `Suspected`
+without a position in the journal. So progress does not clear it.
+
+**A fix that was undone.** `2defd066` made the journal's length part of a suspect's name, and the next owner cleared the evidence against any other length. That fixed this case. But a model tester ran a batch
+of four concurrent calls, one of which aborted on a spawned thread after 300 ms. Other branches committed before each crash, so each owner cleared the evidence: 16 crashes without a pause, against two before.
+An outage is worse than a needless pause. The length of a journal does not identify the code in progress.
 
 | Option | Verdict |
 | --- | --- |
-| Report the commit at once | Narrows the window to a round trip, and leaves it |
-| Store the journal's position beside each state | Changes the stored table and the reply that lists it |
-| **Make the position part of the code's name** | Chosen. The control group's rules stay as they are |
+| Report the commit at once | Not built. It leaves a window of a round trip, and causes the same crash loop |
+| Name the oldest unfinished step or branch | Untried. The runtime knows it only after a replay, which is itself suspected code. It would also fix [slow crashes beside a branch](bug-uncounted-crashes.md#progress-of-another-branch) |
+| Count losses across steps, up to a higher limit | Untried. Guilty code would end more processes |
+| Let a blame without any crash report expire, after a delay that doubles | Untried. A correct workflow would need no manual resume, and guilty code would cause logarithmically many crashes |
 
-**Fix.** From cluster version 6, an inherited workflow is tracked as `CodeUnit::WorkflowStep`, with the length of its journal. The next owner clears the evidence against any other step, a blame included.
-A report of a fatal signal or of a growth comes from a thread that does not know the position. It still names the workflow, which is then tracked under that name, so it is never two suspects twice.
-
-**Cost.** Until `cluster set-version 6` the bug remains.
-
-**Test.** `kills_during_different_steps_pause_no_workflow` in the ledger example's `crashes.rs`.
+**Tests.** `known_issue_kills_during_different_steps_pause_no_workflow` in the ledger example's `crashes.rs`. Any fix must also pass
+`workflow_whose_thread_aborts_is_paused_although_another_branch_commits_before_each_crash` there.

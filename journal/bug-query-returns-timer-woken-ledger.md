@@ -12,3 +12,10 @@ the shard would have gone on listing those sessions on every poll, and a plain q
 **Test.** `offloaded_session_with_the_tail_of_an_earlier_epoch_returns_only_after_another_commit`, in the state crate.
 
 **Cost.** A session that moves between its step and its return stays offloaded until its next step.
+
+## A move before the return
+
+This is open. A model tester wrote 24 offloaded ledgers, stopped one of two serving processes, and queried them all. 8 s later 9 to 11 were still in the bucket (four runs), against 3, 3 and 9 before this fix, and none without the stop. No row was lost.
+After another write all had returned within 5 s in two runs. In two others 3 and 7 had not; the tester did not wait longer.
+
+The shard cannot tell a tail that a request wrote from one that a timer wrote. Untried: record at a close that the session is to stay offloaded, and list every other tail. That changes replicated state, and has no test.

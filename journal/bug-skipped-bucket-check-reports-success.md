@@ -10,5 +10,6 @@
 
 **The wait stays.** The absent node may be the survivor of a forced recovery that named the two running ones as lost. Those then see what they see after a power loss, and would serve a replaced history. The operator's
 word that no disk was restored does not exclude that. `/readyz` is still 200 then, since the shards answer.
+That part is open. An untried fix, from a second reader: the process knows which shards have not passed `wait_for_current_history`, so `/readyz` could list them.
 
 **Test.** `skip_of_the_bucket_check_lists_the_shards_that_still_wait_for_an_absent_node` in `crates/cli/tests/durability/overlapping_failures.rs`.

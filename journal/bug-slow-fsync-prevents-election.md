@@ -19,4 +19,8 @@
 **Cost.** If a candidate dies in the second or a later election in a row, the next campaign starts later than it did. A log whose fsync exceeds 5 s still counts as stalled. A leader can still hand over
 as `SlowDisk` among equally slow disks, at most every 30 s, which now costs one election.
 
+**The delay outlasts the slow disks.** This is open. A model tester made all fsyncs take 2 s, killed one node, and ended the fault 8 s later. In 9 of 10 rounds the node's shards had leaders 5.3 to 6.7 s after that, against 1.2 to 2.1 s before the fix.
+After a stall of all five logs for 4 s, 4 of 16 rounds took about 1 s instead of 0.1 s. Plain failovers are unchanged. By reading, `ElectionBackoff::extend_delay` keeps the last write's duration until a leader is known.
+Untried: a probe write that shortens the delay. It has no test.
+
 **Tests.** `crates/store/tests/store/scenarios/slow_disks.rs`. The scripts could only stall a log before; they can now give its fsyncs a duration.

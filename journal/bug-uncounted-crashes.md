@@ -24,3 +24,8 @@ A third case, [one suspect in two processes](bug-suspect-runs-in-two-processes.m
 **Tests.** `known_issue_workflow_whose_thread_aborts_beside_another_is_paused_after_two_crashes` and `migration_whose_thread_aborts_fails_although_its_requests_come_late` in the ledger example's `crashes.rs`.
 The expected failures for late requests are `known_issue_migration_that_kills_its_process_fails_although_its_requests_come_late` and
 `known_issue_input_whose_decoder_kills_its_process_is_refused_although_its_requests_come_late`. That for short workflows is `known_issue_short_workflow_that_kills_its_process_is_paused_although_its_starts_have_new_keys`.
+
+## Progress of another branch
+
+Any step of a workflow ends its suspicion at the next check, which runs once a second. So a branch that crashes over 1 s after its start is never blamed while another branch keeps committing, unless the crash names the workflow.
+[The options](bug-one-kill-pauses-workflow.md) are untried, and there is no test yet.

@@ -80,4 +80,5 @@ Four clients started short workflows on 100 sessions, beside 30 external calls t
 | 6 kills of the only process | 0 of 1,231 | 3 |
 | 9 kills, of 3 processes in turn | 0 of 2,213 | 4 |
 
-A process that was only paused or cut off reports that it has survived its code, which ends the suspicion. The last two rows are the stated assumption in `docs/guarantees.md`. [Two cases](bug-uncounted-crashes.md) remain open.
+A process that was only paused or cut off reports that it has survived its code, which ends the suspicion. The last two rows are the stated assumption in `docs/guarantees.md`. [Uncounted crashes](bug-uncounted-crashes.md), [a returning slot](bug-returning-slot-erases-suspicion.md) and
+[a needless pause](bug-one-kill-pauses-workflow.md) remain open. The last has an untried option that would also resume the long calls above.

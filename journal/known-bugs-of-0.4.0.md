@@ -1,11 +1,11 @@
 # The known bugs of 0.4.0, and their state in 0.5.0
 
-Of 130 entries, **19 are fixed, 31 partly fixed and 35 open. 15 are no bug, and 16 have no possible fix. 5 were not reproduced, and 9 not examined.**
+Of 130 entries, **19 are fixed, 30 partly fixed and 38 open. 14 are no bug, and 15 have no possible fix. 5 were not reproduced, and 9 not examined.**
 
 A model collected them from the manual, the journal, the tests and the history of 0.4.0, without running anything. K1 to K17 lose data, K18 to K39 are wrong answers, K40 to K51 concern security and erasure,
 K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K103 to K119 are suspicions, and K120 to K130 are the manual's assumptions. Bugs that testers found later are not in this table.
 
-- "No bug" and "No fix possible" are arguments. A second model agreed with 19 of those 31, mostly by reading. "Not read" means that none has checked the argument.
+- "No bug" and "No fix possible" are arguments. A second model agreed with 19 of those 29, mostly by reading. "Not read" means that none has checked the argument.
   "Agreed on the rest" concerns the part of another row that is argued in the same way.
 - If a second reader named a fix that the argument had overlooked, the row is open or partly fixed, and has that fix as "untried". None of those was built.
 - [Known issues](../docs/known-issues.md) has what is open, except for speed figures (K52, K53, K59, K60), documented costs that break no promise (K51, K61, K95, K97), and remainders that have no possible fix.
@@ -18,8 +18,8 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K4 | Unconsumed signals end with their workflow | No bug | The workflow's code chose to end, and the manual states the rule ([manual](../docs/workflows.md#signals)) | Agreed |
 | K5 | A forced recovery loses received messages silently | Partly fixed | With a backup they are delivered again, except signals beyond the limit of 10,000. Without one the shard is held, and no fix is possible ([details](settling-a-forced-recovery.md)) | Agreed on the rest |
 | K6 | An unsynced receipt can hide a rollback | Open | The default is a deliberate trade-off, and is unchanged. `--strict-receipts` removes it ([details](receipt-sync.md)) | |
-| K7 | Store machines that resume from a memory snapshot serve old state for seconds | No fix possible | They see what a pause shows them. Only the receipts differ, and those stop the shard ([details](old-disks.md)) | Not read |
-| K8 | Five replicas continue on two old disks beside a silent voter | No bug | Those are three faults. A wait would keep four of five from resuming after a power loss ([details](bug-five-replicas-stop-beside-two-dead-nodes.md)) | Not read |
+| K7 | Store machines that resume from a memory snapshot serve old state for seconds | Open | Untried: treat a gap in the clocks as a reboot, and verify ([details](old-disks.md)) | |
+| K8 | Five replicas continue on two old disks beside a silent voter | Open | Going on after three faults is no bug. But a forced recovery on all five discards a survivor's steps. Untried: refuse it if committed logs conflict ([details](bug-five-replicas-stop-beside-two-dead-nodes.md)) | |
 | K9 | A shard restore cannot deliver some lost messages | Open | They are listed, and the target is held. Untried: keep the signal of a lost start, and pause the next workflow with that id ([details](what-a-restore-cannot-settle.md)) | Agreed on the rest |
 | K10 | A session restore loses signals of runs before a `continue_as_new` | Partly fixed | They are read from the backup, or the restore is refused. A tester still lost those of a workflow that began after the restored state ([details](bug-session-restore-loses-signals-of-earlier-runs.md)) | |
 | K11 | Damage to the leader's backup queue causes a gap | Fixed | From cluster version 6, the peers repair the queue ([details](bug-damaged-queue-chunk-causes-backup-gap.md)) | |
@@ -80,11 +80,11 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K66 | After a clock jump, workflows wait while half of the store nodes are down | Fixed | Half of the nodes can confirm the system clock. Fewer cannot ([details](bug-clock-check-asks-one-zone.md)) | Agreed on the rest |
 | K67 | An unreadable log keeps a store node from starting | Open | No new attempt. Giving up logs after a transient error could lose steps ([details](bug-unreadable-sector-stops-store.md)) | |
 | K68 | Some crashing code is paused one crash late | Partly fixed | [The decoder](bug-suspect-runs-in-two-processes.md) is fixed. The abort of a spawned thread is not ([details](bug-uncounted-crashes.md)) | |
-| K69 | Unrelated kills pause a correct workflow | Partly fixed | Kills during different steps no longer do. Three during one call do (K128). Losses of workers were not examined ([details](bug-one-kill-pauses-workflow.md)) | Not read |
+| K69 | Unrelated kills pause a correct workflow | Open | A fix for kills during different steps was undone: it caused a crash loop. Untried: let such a pause expire. Losses of workers were not examined ([details](bug-one-kill-pauses-workflow.md)) | |
 | K70 | A restored cluster of 0.2.0 or 0.3.0 holds workflows or stops at the upgrade | Open | The stored hold equals a real one. Untried, if the replicas differ: adopt the one with the latest stage ([details](stale-archive-state.md)) | |
 | K71 | A large restored tail never arrives over a slow link | Fixed | Each part restarts the timeout ([details](bug-rebuilt-image-exceeds-a-frame.md)) | |
 | K72 | A full store disk cannot delete moved replicas | Open | Two options were compared, and neither was built ([details](bug-full-disk-keeps-moved-replica.md)) | |
-| K73 | `skip-bucket-check` succeeds for shards that still wait | Partly fixed | It now fails. The wait has no fix, and `/readyz` stays 200 ([details](bug-skipped-bucket-check-reports-success.md)) | Not read |
+| K73 | `skip-bucket-check` succeeds for shards that still wait | Partly fixed | It now fails. The wait has no fix. `/readyz` stays 200; untried: list the waiting shards there ([details](bug-skipped-bucket-check-reports-success.md)) | Agreed on the rest |
 | K74 | A change to three replicas can select two that have just died | No fix possible | Two deaths exceed what three replicas tolerate ([details](bug-five-replicas-stop-beside-two-dead-nodes.md)) | Not read |
 | K75 | Concurrent restores or recoveries of one shard interfere | Open | No fix was attempted ([details](bug-concurrent-restores-fence-each-other.md)) | |
 | K76 | A message waits behind an undeliverable one, or for its target's shard | No bug | These stated limits lose nothing, and follow in part from the promised order ([manual](../docs/messages.md#limits)) | Agreed |

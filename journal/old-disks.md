@@ -369,3 +369,8 @@ work too, but at a cost on the commit path.
 **The lost availability is acceptable.** Before, a second store could not be rebooted while one was down, which is routine. Now a
 shard waits only if C has been away for 30 s without a reboot, A then fails without a SIGTERM, and C returns first. The status names
 the node, and an empty replacement of A ends the wait without a loss. The README had left this case out, and now has it.
+
+## Memory snapshots
+
+Machines that resume from a snapshot of their memory see what a pause shows them, so they start no verification. That only requires both to be treated alike. An untried fix, from a second reader: a replica counts itself as rebooted
+after a gap in its clocks, a new generation id of its virtual machine, or a reset of all its connections. If most voters do, the shard runs its verification. A long pause of a majority would then cost 5 s and need the bucket.

@@ -172,27 +172,8 @@ impl CrashMonitor {
     }
 
     pub fn has_evidence(&self, session: &SessionId) -> bool {
-        list_session_code(&self.states.load(), session).next().is_some()
-    }
-
-    /// Names the code that the workflow `id` runs next, and ends the suspicion of its earlier steps. A process may have been lost
-    /// between such a step's commit and its report of that.
-    pub fn identify_workflow(&self, session: &SessionId, id: &str, journal_key: i64, entry_count: u32) -> CodeId {
-        let identify = |unit| CodeId { session: Some(session.clone()), unit };
-        let (workflow, states) = (identify(CodeUnit::Workflow { id: id.to_owned() }), self.states.load());
-        // A report of a signal or of a growth names no step.
-        let code = if states.contains_key(&workflow) || !self.supports_claims() {
-            workflow
-        } else {
-            identify(CodeUnit::WorkflowStep { id: id.to_owned(), journal_key, entry_count })
-        };
-        let is_outdated = |other: &&CodeId| {
-            **other != code && matches!(&other.unit, CodeUnit::WorkflowStep { id: other_id, .. } if other_id == id)
-        };
-        for outdated_code in list_session_code(&states, session).filter(is_outdated) {
-            self.queue_clearance(outdated_code.clone());
-        }
-        code
+        let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
+        self.states.load().range(first_code..).next().is_some_and(|(code, _)| code.session.as_ref() == Some(session))
     }
 
     fn supports_claims(&self) -> bool {
@@ -249,14 +230,9 @@ impl CrashMonitor {
 
     /// Lets `code` run again.
     pub async fn clear_blame(&self, code: CodeId) {
-        self.queue_clearance(code);
-        self.flush_events().await;
-    }
-
-    fn queue_clearance(&self, code: CodeId) {
         self.remove_state(&code);
         self.outbox.lock().events.push((code, CodeEvent::Cleared));
-        self.outbox_changed.notify_one();
+        self.flush_events().await;
     }
 
     pub(crate) async fn clear_migration_blame(&self, session: &SessionId) {
@@ -380,7 +356,7 @@ impl CrashMonitor {
         let (session, unit) = code.map(|code| (code.session, code.unit)).unzip();
         let session = session.flatten().map(tracing::field::display);
         match unit {
-            Some(CodeUnit::Workflow { id } | CodeUnit::WorkflowStep { id, .. }) => {
+            Some(CodeUnit::Workflow { id }) => {
                 tracing::error!(session, workflow_id = id, cause, "a workflow is ending this process");
             }
             Some(CodeUnit::Migration { version, .. }) => {
@@ -428,14 +404,6 @@ impl Drop for TrackingGuard {
             }
         }
     }
-}
-
-fn list_session_code<'a>(
-    states: &'a BTreeMap<CodeId, CrashState>,
-    session: &SessionId,
-) -> impl Iterator<Item = &'a CodeId> {
-    let first_code = CodeId { session: Some(session.clone()), unit: CodeUnit::Workflow { id: String::new() } };
-    states.range(first_code..).map(|(code, _)| code).take_while(move |code| code.session.as_ref() == Some(session))
 }
 
 async fn call_until_answered(store: &dyn Store, request: ControlRequest) -> ControlReply {

@@ -6,8 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::ServerId;
 
-/// The cluster version that has `CodeUnit::WorkflowStep`, `CodeEvent::{Claimed, Withdrawn}` and
-/// `ControlRequest::ListTrackingServers`.
+/// The cluster version that has `CodeEvent::{Claimed, Withdrawn}` and `ControlRequest::ListTrackingServers`.
 pub const CODE_CLAIM_VERSION: u32 = 6;
 
 /// A piece of application code, and the data that it runs on.
@@ -20,23 +19,9 @@ pub struct CodeId {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CodeUnit {
-    Workflow {
-        id: String,
-    },
-    Migration {
-        version: u32,
-        build_id: String,
-    },
-    InputDecoder {
-        workflow_name: String,
-        input_and_build_hash: u64,
-    },
-    /// A workflow while its journal has `entry_count` entries. Evidence against it says nothing about a later step.
-    WorkflowStep {
-        id: String,
-        journal_key: i64,
-        entry_count: u32,
-    },
+    Workflow { id: String },
+    Migration { version: u32, build_id: String },
+    InputDecoder { workflow_name: String, input_and_build_hash: u64 },
 }
 
 /// Ordered by the weight of the evidence.

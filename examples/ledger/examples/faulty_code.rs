@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::process::{Command, ExitCode};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
@@ -123,6 +124,41 @@ async fn wait_for_files(context: Context, paths: Vec<std::path::PathBuf>) -> Res
     Ok(())
 }
 
+/// One branch aborts on a spawned thread, each time after the other branch has committed steps in this process.
+async fn abort_beside_committing_branch(context: Context, (): ()) -> Result<()> {
+    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
+    let call = async |is_faulty: bool| {
+        if !is_faulty {
+            CALL_COUNT.fetch_add(1, Ordering::Relaxed);
+            return Ok(());
+        }
+        while CALL_COUNT.load(Ordering::Relaxed) < 3 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        Ok(tokio::task::spawn_blocking(|| end_process(Fault::Abort)).await?)
+    };
+    let run_branch = async |is_faulty| {
+        for _ in 0..1_000 {
+            context.run("call", async |_| call(is_faulty).await).await?;
+        }
+        Ok(())
+    };
+    try_join_all([true, false].map(run_branch)).await.map(drop)
+}
+
+/// Aborts on a spawned thread once it has removed the file at `path`. Each attempt writes its process id to that path with the
+/// extension `started`.
+async fn abort_after_file(context: Context, path: std::path::PathBuf) -> Result<()> {
+    let call = async |_| {
+        std::fs::write(path.with_extension("started"), std::process::id().to_string())?;
+        while std::fs::remove_file(&path).is_err() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(tokio::task::spawn_blocking(|| end_process(Fault::Abort)).await?)
+    };
+    context.run("call", call).await
+}
+
 async fn make_marked_call(context: Context, call_marker: std::path::PathBuf) -> Result<()> {
     let call = async |_| {
         std::fs::write(&call_marker, "")?;
@@ -220,6 +256,8 @@ fn main() -> ExitCode {
         .workflow("run_faulty_step", run_faulty_step)
         .workflow("wait_for_file", wait_for_file)
         .workflow("wait_for_files", wait_for_files)
+        .workflow("abort_beside_committing_branch", abort_beside_committing_branch)
+        .workflow("abort_after_file", abort_after_file)
         .workflow("log_calls", log_calls)
         .workflow("make_marked_call", make_marked_call)
         .workflow("make_slow_call", make_slow_call)

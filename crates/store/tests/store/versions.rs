@@ -21,7 +21,7 @@ const SCHEMA_HISTORY: &[(u32, u32, u64)] = &[
     (3, 5, 6399220459056394128),
     (4, 5, 14192248773952161919),
     (5, 6, 1137399620465921963),
-    (6, 6, 5291726562713408115),
+    (6, 6, 14261415665577419803),
 ];
 
 /// For each released row of `SCHEMA_HISTORY`, the number of variants of each logged enum that has grown since, or may.

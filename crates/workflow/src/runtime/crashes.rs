@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use quirelog_engine::crash_monitor::{CodeAdmission, CrashMonitor, TrackingGuard};
+use quirelog_engine::crash_monitor::{CodeAdmission, CodeId, CodeUnit, CrashMonitor, TrackingGuard};
 use quirelog_engine::error::Result;
 use quirelog_engine::session::Session;
 
@@ -72,7 +72,7 @@ async fn admit_workflow(
         _ = session.migrate(&runtime.registry.migrations).await?;
     }
     let is_inherited = wake_at_ms.is_some_and(|wake_at_ms| monitor.is_inherited(session.id(), wake_at_ms));
-    let code = monitor.identify_workflow(session.id(), &id, position.0, position.1);
+    let code = CodeId { session: Some(session.id().clone()), unit: CodeUnit::Workflow { id: id.clone() } };
     match monitor.admit_code(code.clone(), is_inherited).await {
         CodeAdmission::Untracked => Ok(Ok(None)),
         CodeAdmission::Tracked(guard) => Ok(Ok(Some((guard, position)))),

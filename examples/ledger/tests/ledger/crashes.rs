@@ -325,12 +325,31 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
     Ok(())
 }
 
-/// Each process is killed as soon as it is in a new step, before it can have reported the previous one.
 #[tokio::test(flavor = "multi_thread")]
-async fn kills_during_different_steps_pause_no_workflow() -> Result<()> {
+async fn workflow_whose_thread_aborts_is_paused_although_another_branch_commits_before_each_crash() -> Result<()> {
     let mut cluster = start_faulty_servers(1).await?;
     let session = cluster.client.session("acme");
-    let paths = Vec::from_iter((0..4).map(|index| cluster.directory().join(format!("release-{index}"))));
+    let run = async {
+        session.start_workflow("faulty", "abort_beside_committing_branch", Value::Null).await?;
+        anyhow::Ok(wait_for_status(&session, "faulty", "paused").await)
+    };
+    let reason = supervise_servers(&mut cluster, run).await?.0?.error.to_string();
+    assert!(reason.contains("SIGABRT"), "{reason}");
+    Ok(())
+}
+
+/// See journal/bug-one-kill-pauses-workflow.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the workflow was paused by a kill during")]
+async fn known_issue_kills_during_different_steps_pause_no_workflow() {
+    kill_server_during_each_step().await.unwrap();
+}
+
+/// Each process is killed as soon as it is in a new step, before it can have reported the previous one.
+async fn kill_server_during_each_step() -> Result<()> {
+    let mut cluster = start_faulty_servers(1).await?;
+    let session = cluster.client.session("acme");
+    let paths = Vec::from_iter((0..32).map(|index| cluster.directory().join(format!("release-{index}"))));
     session.start_workflow("innocent", "wait_for_files", json!(paths)).await?;
     for path in &paths {
         let call_marker = path.with_extension("started");
@@ -342,7 +361,8 @@ async fn kills_during_different_steps_pause_no_workflow() -> Result<()> {
             let status = session.get_workflow("innocent").await.ok()?.status;
             (status == "paused" || call_marker.exists()).then_some(status)
         };
-        assert_ne!(wait_until("the call is repeated", find_outcome).await, "paused", "{}", path.display());
+        let status = wait_until("the call is repeated", find_outcome).await;
+        assert_ne!(status, "paused", "the workflow was paused by a kill during {}", path.display());
         std::fs::write(path, "")?;
     }
     assert_eq!(session.wait_for_workflow("innocent", TIMEOUT).await?.status, "completed");
@@ -460,5 +480,37 @@ async fn known_issue_short_workflow_that_kills_its_process_is_paused_although_it
     // A busy machine can make a start take the ordinary path, which counts its crashes. So each of several clusters must pass.
     for _ in 0..8 {
         check_late_requests(start_faulty_servers(1).await.unwrap(), start, "invalid_request", 3).await;
+    }
+}
+
+/// See journal/bug-returning-slot-erases-suspicion.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the call ended 3 processes")]
+async fn known_issue_workflow_whose_thread_aborts_after_its_slot_has_returned_is_paused() {
+    let mut cluster = start_faulty_servers(2).await.unwrap();
+    let (session, path) = (cluster.client.session("acme"), cluster.directory().join("fault"));
+    session.start_workflow("faulty", "abort_after_file", json!(path)).await.unwrap();
+    // Returns the id of the next process that runs the call, or `None` once the workflow is paused.
+    let wait_for_next_process = async |previous_id: Option<u32>| {
+        let find_outcome = async || {
+            let process_id = std::fs::read_to_string(path.with_extension("started")).ok()?.parse().ok()?;
+            if previous_id != Some(process_id) {
+                return Some(Some(process_id));
+            }
+            (session.get_workflow("faulty").await.ok()?.status == "paused").then_some(None)
+        };
+        wait_until("another process runs the call, or the workflow is paused", find_outcome).await
+    };
+    let mut process_id = wait_for_next_process(None).await;
+    for crash_count in 1.. {
+        std::fs::write(&path, "").unwrap();
+        let (name, _) = wait_until("the process has ended", async || cluster.take_exited_nodes().pop()).await;
+        assert!(crash_count <= 2, "the call ended {crash_count} processes");
+        let Some(interim_id) = wait_for_next_process(process_id).await else { return };
+        cluster.start_node(&name).unwrap();
+        process_id = wait_for_next_process(Some(interim_id)).await;
+        if process_id.is_none() {
+            return;
+        }
     }
 }
