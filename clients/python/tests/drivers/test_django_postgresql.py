@@ -38,6 +38,7 @@ from django.db.models.functions import (
     Coalesce,
     Concat,
     Exp,
+    Greatest,
     JSONArray,
     JSONObject,
     Lag,
@@ -46,6 +47,7 @@ from django.db.models.functions import (
     Log,
     Lower,
     Mod,
+    NullIf,
     Power,
     Random,
     Right,
@@ -460,12 +462,16 @@ JSON_FAMILIES: list[list[Any]] = [
 
 
 @contextmanager
-def create_json_rows(rows: list[dict[str, Any]]) -> Iterator[dict[str, Any]]:
+def create_json_rows(rows: list[dict[str, Any]], *, has_generated_key: bool = False) -> Iterator[dict[str, Any]]:
     """Yields the manager of each alias."""
     with ExitStack() as stack:
         rows_by_alias = {}
         for alias in ALIASES:
             fields = {name: models.JSONField(null=True) for name in ("details", "fallback")}
+            if has_generated_key:
+                fields["code"] = models.GeneratedField(
+                    expression=F("details__a"), output_field=models.JSONField(), db_persist=True
+                )
             rows_by_alias[alias] = get_rows(stack.enter_context(create_row_model(alias, fields)), alias)
             for row in rows:
                 rows_by_alias[alias].create(**row)
@@ -538,6 +544,112 @@ def test_json_keys_with_defaults_match(databases: None, family_index: int) -> No
                 Coalesce("details__absent", Value(json.dumps(value)), output_field=models.JSONField()),
             ):
                 comparison.run_case(default, partial(list_matches, default, Q(value=value)))
+
+
+@pytest.mark.parametrize("values", [["x", "y", "x y"], ["12", "5", "1e3"], [9, 10, 100]], ids=str)
+@pytest.mark.parametrize("stores_bare_values", [False, True])
+def test_json_operands_of_different_forms_match(
+    databases: None, monkeypatch: pytest.MonkeyPatch, values: list[Any], stores_bare_values: bool
+) -> None:
+    """With `stores_bare_values`, the generated column is that of a table that release 0.4.0 created."""
+    generator, absent_value = random.Random(SEED), Value("absent", models.JSONField())
+    operand_builders: dict[str, Callable[[Any], Any]] = {
+        "key": lambda rows: F("details__a"),
+        "other key": lambda rows: F("details__b"),
+        "generated": lambda rows: F("code"),
+        "default": lambda rows: Coalesce("details__a", absent_value),
+        "subquery": lambda rows: Subquery(rows.filter(pk=OuterRef("pk")).values("details__b")),
+        "generated subquery": lambda rows: Subquery(rows.filter(pk=OuterRef("pk")).values("code")),
+        "null if": lambda rows: NullIf("details__a", absent_value),
+        "generated null if": lambda rows: NullIf("code", absent_value),
+        "greatest": lambda rows: Greatest("details__a", "details__b"),
+        "partly bare": lambda rows: Coalesce(NullIf("details__a", absent_value), "details__b"),
+        "union": lambda rows: Subquery(
+            rows.filter(pk=1).values("details__a").union(rows.filter(pk=1).values("details__a"))[:1]
+        ),
+    }
+
+    def annotate_operands(names: tuple[str, ...], alias: str) -> Any:
+        rows = rows_by_alias[alias]
+        return rows.annotate(
+            **{key: operand_builders[name](rows) for key, name in zip(("lhs", "rhs"), names, strict=False)}
+        )
+
+    def list_matches(rows: Any, condition: Q) -> Any:
+        keys = rows.values_list("pk", flat=True)
+        total = rows.distinct().aggregate(total=Sum("pk", filter=condition))
+        return sorted(keys.filter(condition)), sorted(keys.exclude(condition)), total
+
+    def match_operands(names: tuple[str, str], alias: str) -> Any:
+        rows = annotate_operands(names, alias)
+        first_row = annotate_operands(names, alias).filter(pk=1).values("rhs")
+        conditions = [Q(lhs__in=first_row)]
+        # Django's `exact` of a key parses the paths in a bare right side as JSON, and fails.
+        if names[0] not in ("key", "other key") or names[1] not in ("null if", "greatest", "partly bare", "union"):
+            conditions.append(Q(lhs=F("rhs")))
+        return [list_matches(rows, condition) for condition in conditions]
+
+    def match_union(column: str, alias: str) -> Any:
+        rows = rows_by_alias[alias]
+        union = rows.filter(pk=1).values(column).union(rows.filter(pk=2).values(column))
+        return list_matches(rows.all(), Q(details__b__in=union))
+
+    def sort_rows(name: str, alias: str) -> Any:
+        return list(annotate_operands((name,), alias).order_by("lhs", "pk").values_list("pk"))
+
+    def match_key(condition: Q, alias: str) -> Any:
+        rows = annotate_operands(("key",), alias)
+        return list_matches(rows, condition), rows.aggregate(row_count=Count("pk", filter=condition))
+
+    def match_previous_key(value: Any, alias: str) -> Any:
+        rows = rows_by_alias[alias].annotate(previous=Window(Lag("details__a"), order_by="pk"))
+        return sorted(rows.filter(previous=value).values_list("pk"))
+
+    def match_constant_subquery(value: Any, alias: str) -> Any:
+        constants = rows_by_alias[alias].values(constant=Value(value, models.JSONField()))
+        return list_matches(rows_by_alias[alias].all(), Q(details__a__in=constants))
+
+    def match_plain_column(condition: Q, alias: str) -> Any:
+        return list_matches(rows_by_alias[alias].all(), condition)
+
+    if stores_bare_values:
+        monkeypatch.setattr("quirelog.django.schema.compile_json_text", lambda compiler, node: compiler.compile(node))
+    contents = [
+        {"details": {key: generator.choice(values) for key in "ab"}, "fallback": generator.choice(values)}
+        for _ in range(ROW_COUNT)
+    ]
+    with create_json_rows(contents, has_generated_key=True) as rows_by_alias, compare_databases(1) as comparison:
+        for names in product(operand_builders, operand_builders):
+            comparison.run_case(names, partial(match_operands, names))
+        for column in ("details__a", "code"):
+            comparison.run_case(("union", column), partial(match_union, column))
+        for name in ("default", "null if", "partly bare"):
+            comparison.run_case(("order", name), partial(sort_rows, name))
+        for value in values:
+            for condition in (Q(lhs=value), Q(lhs__in=[value]), Q(lhs__gt=value), Q(details__a__range=(value, value))):
+                comparison.run_case(condition, partial(match_key, condition))
+            comparison.run_case(("window", value), partial(match_previous_key, value))
+            comparison.run_case(("constant subquery", value), partial(match_constant_subquery, value))
+        for condition in (Q(fallback=F("details__a")), Q(details__a=F("fallback")), Q(details__a__lt=F("fallback"))):
+            comparison.run_case(condition, partial(match_plain_column, condition))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")
+@pytest.mark.parametrize(
+    ("expression", "condition"),
+    [
+        (Coalesce("details__a", Value("y", models.JSONField())), Q(value="x")),
+        (NullIf("details__a", "details__b"), Q(value="x")),
+        (F("details__a"), Q(value=F("fallback"))),
+        (F("details__a"), Q(value__range=("x", "x"))),
+    ],
+)
+def test_known_issue_json_key_of_an_inner_query_equals_json_text(
+    databases: None, expression: Any, condition: Q
+) -> None:
+    with create_json_rows([{"details": {"a": "x"}, "fallback": "x"}]) as rows_by_alias:
+        rows = rows_by_alias["default"].annotate(value=expression).distinct()
+        assert rows.aggregate(row_count=Count("pk", filter=condition)) == {"row_count": 1}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")

@@ -64,7 +64,7 @@ from .conversions import (
     get_conversion,
     get_schema_template,
 )
-from .json_values import compile_json_text, has_json_text, tag_comparison, tag_sort_key
+from .json_values import compile_json_text, convert_comparison, has_json_text, tag_sort_key
 from .operations import Fragment, fill_template
 from .subqueries import list_row_set_operands
 from .value_types import (
@@ -614,7 +614,7 @@ def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
     if node.lookup_name not in _COMPARISON_NAMES:
         return _compile_with_django(node, compiler)
-    if (json_lookup := tag_comparison(node)) is not None:
+    if (json_lookup := convert_comparison(node)) is not None:
         compiler.row_set_operands = list_row_set_operands(json_lookup) or compiler.row_set_operands
         return _compile_with_django(json_lookup, compiler)
     if not hasattr(node.rhs, "resolve_expression"):
