@@ -41,6 +41,7 @@ A model tester found both, and no release had them. In that tester's 1,804 cases
 **Open.** A default is still JSON text beside a key's bare value in `distinct().count()`, in an aggregate's operand, and in the order of a selected annotation of a subquery that is not itself tagged. Untried: tagging the columns of such inner queries, whose outer references would have to be tagged too.
 So is a constant or a JSON column beside a form that is not rewritten: a key's default in a filter on a window or in `aggregate` after `distinct`, a slice or a grouping; a key there beside a column or in `range`; and `NullIf` and the other unknown forms.
 A key's `exact` with such a form on its right side fails with "malformed JSON", and `gte` and the like between two keys with `JSONDecodeError`, both in Django's own lookups.
+As in Django's SQLite backend, a union's string `"12"` is read as a number, a whole column sorts as text, a key's own lookups take the string `"null"` for `null` and order booleans as text, and `startswith` and `iexact` on a default or a subquery ignore the quotes that PostgreSQL matches.
 Giving the default the bare form instead would make `has_key` and further keys fail on a string default.
 
 **Tests.** `test_json_values_match`, `test_json_keys_with_defaults_match` (seeded), `test_json_operands_of_different_forms_match` (seeded, all pairs of forms, with both forms of a generated column), `test_generated_json_keeps_its_type` and the expected failures `test_known_issue_json_*` in `test_django_postgresql.py`, and `test_json_member_that_the_application_extracts_keeps_its_type`.

@@ -68,3 +68,15 @@ test("known_issue_foreign_keys_stay_off_after_their_script", async () => {
   await client.batch(["REPLACE INTO account VALUES (1)"]);
   assertKnownIssue(await queryRows(session, "SELECT account FROM posting"), [[1]], []);
 });
+
+/** See `journal/bug-libsql-pragma-probes-a-stale-view.md`. */
+test("known_issue_lone_pragma_succeeds_beside_a_view_of_a_dropped_table", async () => {
+  const { client } = await createLedger("");
+  await client.executeMultiple(`CREATE VIEW entry AS SELECT * FROM posting;
+    CREATE TRIGGER ignore_insert INSTEAD OF INSERT ON entry BEGIN SELECT 1; END; DROP TABLE posting`);
+  const outcome = await client.execute("PRAGMA recursive_triggers = ON").then(
+    () => "accepted",
+    (error: Error) => /no such table/.exec(error.message)?.[0] ?? error.message,
+  );
+  assertKnownIssue(outcome, "accepted", "no such table");
+});

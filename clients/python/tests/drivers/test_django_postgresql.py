@@ -639,7 +639,7 @@ def test_json_operands_of_different_forms_match(
     ("expression", "condition"),
     [
         (Coalesce("details__a", Value("y", models.JSONField())), Q(value="x")),
-        (NullIf("details__a", "details__b"), Q(value="x")),
+        (NullIf("details__a", Value("y", models.JSONField())), Q(value="x")),
         (F("details__a"), Q(value=F("fallback"))),
         (F("details__a"), Q(value__range=("x", "x"))),
     ],
@@ -650,6 +650,19 @@ def test_known_issue_json_key_of_an_inner_query_equals_json_text(
     with create_json_rows([{"details": {"a": "x"}, "fallback": "x"}]) as rows_by_alias:
         rows = rows_by_alias["default"].annotate(value=expression).distinct()
         assert rows.aggregate(row_count=Count("pk", filter=condition)) == {"row_count": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")
+def test_known_issue_json_string_keeps_its_type_in_a_union(databases: None) -> None:
+    with create_json_rows([{"details": {"a": "12"}}]) as rows_by_alias:
+        values = rows_by_alias["default"].values_list("details__a")
+        assert list(values.union(values)) == [("12",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")
+def test_known_issue_json_column_sorts_numbers_by_value(databases: None) -> None:
+    with create_json_rows([{"details": 10}, {"details": 9}]) as rows_by_alias:
+        assert list(rows_by_alias["default"].order_by("details").values_list("details", flat=True)) == [9, 10]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-django-json-values-lose-their-type.md")
