@@ -246,3 +246,31 @@ async fn over_a_thousand_images_of_one_session_leave_no_gap_if_the_budget_has_ro
     backup.cluster.bulk.state.lock().outage_ends_at = None;
     assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
 }
+
+#[tokio::test(start_paused = true)]
+async fn commits_that_have_room_pass_larger_ones_without_a_gap_or_starvation() {
+    let mut backup = BackupCluster::start(64 << 20).await;
+    backup.servers.truncate(1);
+    backup.limit_bucket(2.5 * MIN_RATE);
+    let duration = Duration::from_secs(30);
+    let end = Instant::now() + duration;
+    let small_steps = join_all((12..14).map(|index| backup.run_steps(index, 128 << 10, INTERVAL / 10, end)));
+    let (max_durations, ()) = tokio::join!(small_steps, backup.run_rewrites(12, 3 << 20, duration));
+    let (max_duration, written_bytes) = (max_durations.into_iter().max().unwrap(), backup.written_bytes.get());
+    assert!(max_duration < 2 * INTERVAL, "a small step took {max_duration:?}");
+    // The small steps write less than 40 MB.
+    assert!(written_bytes > 120_000_000, "only {written_bytes} bytes were committed");
+    assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the backup has a gap")]
+async fn known_issue_burst_of_many_processes_leaves_no_gap_on_a_healthy_bucket() {
+    let mut backup = BackupCluster::start(32 << 20).await;
+    let mut config = PagesConfig::default();
+    config.read.use_blocking_threads = false;
+    backup.servers = (0..16).map(|_| backup.cluster.start_server(config.clone())).collect();
+    backup.limit_bucket(5.0 * MIN_RATE);
+    backup.run_rewrites(16, 896 << 10, Duration::from_secs(10)).await;
+    assert_eq!(backup.wait_for_backup().await.ranges_ms.len(), 1, "the backup has a gap");
+}
