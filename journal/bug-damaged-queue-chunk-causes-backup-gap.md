@@ -17,3 +17,8 @@ A hole does not delay a snapshot of the shard, as other missing values do: the b
 
 **Tests.** `damaged_queue_chunk_of_one_replica_causes_no_gap` in `crates/state/tests/state/history.rs`. `damaged_backup_queue_is_restored_from_the_only_intact_replica` and `backup_queue_that_is_damaged_on_every_replica_is_reported_as_gone`
 in `crates/store/tests/store/scenarios/damage.rs`.
+
+## Open
+
+A model tester damaged the same events on all three replicas, once. The gap was listed and the log pointed to `/status`, but `get_repair_status` counts only the values of sessions. So the nodes have no lost value,
+and delete their copies of the damaged files. The hole ends when the archiver abandons the queue, so a count of the holes would last only seconds; a fix has to remember the loss. It is untried, and has no expected failure.

@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | `applied/damaged`, `applied/*.corrupt` and `log.corrupt` on a store node stayed for good | The node deletes each once it is older than `--erasure-interval`. It may hold the only remains of a value, so the node must be ready and have no lost value | `copy_of_a_damaged_file_is_erased_once_no_value_is_lost` in `crates/cli/tests/durability/corruption.rs` |
 | The record of a shard's restore or recovery has the messages to deliver again until the release | Purges erase the segments at once, but stay pending until every such record is delivered. Removing the messages instead would lose a credit whose debit has committed | `purge_is_pending_while_another_shard_has_messages_to_deliver_again` in `crates/quirelog/tests/http/erasure.rs` |
+| After a forced recovery, a purge completed while `compare-messages` was reading, and the record then got the purged message. A model tester showed that with a delayed PUT | The comparison first writes each missing record as `Unplanned`. Purges therefore also stay pending after an interrupted command, until the release | `purge_is_pending_from_the_start_of_a_comparison` in `examples/ledger/tests/ledger/shard_restore/records.rs` |
 
 **Cost.** An operator who wants to inspect damaged files has 12 hours to move them. A pending purge takes one more LIST in each round, and while a shard awaits its release, the purged session's bulk objects stay too.
 
@@ -23,7 +24,6 @@ A second model proposed these. None was built, and none has an expected failure.
 
 | Case | Fix |
 | --- | --- |
-| After a forced recovery, a purge completes while `compare-messages` reads, and the record then has the purged message. Reproduced in 2 of 2 runs with a delayed PUT | Write the record as `Unplanned` before the read, as `restore-shard` does, or count each shard that is paused for a recovery as pending |
 | A session that only a lost history had | Write an object from id to uid before the first bulk pack. That cannot help for existing objects. Where the lost segments map the id, accept its purge directly |
 | A pending purge at the upgrade from 0.3.0 | Let every replica replace the stale and the pending purges with one that ends when the garbage list of that moment is empty |
 | A deleted session's id stays in its tombstone, as the manual states | Store a keyed hash, if tombstones are only looked up by id. That changes the format |

@@ -58,7 +58,7 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K44 | One client can take all connections, also those of other nodes | Open | A default limit for each address would refuse clients behind a load balancer. Untried: a reserve for other nodes ([details](waits-and-budgets.md)) | Agreed on the rest |
 | K45 | Every certificate of the CA has full access | No bug | That is the documented trust model. The token in drizzle-kit's URL was not examined ([details](http-security.md)) | Not read |
 | K46 | Copies of damaged files outlive a purge | Fixed | A store node deletes them after `--erasure-interval` ([details](bug-purge-leaves-copies.md)) | |
-| K47 | A purge completes while a restore has copies | Partly fixed | It waits for a restore's record. A tester reproduced a window during `compare-messages`. Untried: count each paused shard as pending. The source's backup is another cluster's ([details](bug-purge-leaves-copies.md)) | Agreed on the rest |
+| K47 | A purge completes while a restore has copies | Fixed | It waits for a restore's record, which `compare-messages` now writes before it reads. The source's backup is another cluster's ([details](bug-purge-leaves-copies.md)) | Agreed on the rest |
 | K48 | Deleted rows stay in packs until a vacuum | No bug | The manual gives the procedure ([details](discarding-history.md)) | Agreed |
 | K49 | A purge cannot reach a session that only a lost history has | Open | Nothing maps its id to its objects. Untried: store that map before the first bulk pack ([details](bug-purge-leaves-copies.md)) | |
 | K50 | The upgrade from 0.3.0 reports a pending purge as complete early | Open | The objects are still deleted. Untried: one purge that waits for the garbage list ([details](bug-purge-leaves-copies.md)) | |

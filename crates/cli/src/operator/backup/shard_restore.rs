@@ -327,7 +327,17 @@ impl ShardRestore {
         let (mut recovered_shards, mut unchecked) = (Vec::new(), Vec::new());
         for &shard in &self.other_shards {
             let status = fetch_status(&self.store, shard).await?;
-            if status.restore_stage.get_recovery_cut_number().is_some() {
+            if let Some(cut_number) = status.restore_stage.get_recovery_cut_number() {
+                // No purge completes from here on, since the settlement can have its session's messages.
+                let archive = open_archive(shard);
+                match archive.read_restore_record(status.generation).await {
+                    Ok(None) => {
+                        let record = RestoreRecord { cut_number, stage: SettlementStage::Unplanned };
+                        archive.write_restore_record(status.generation, &record).await?;
+                    }
+                    Ok(Some(_)) | Err(quirelog_backup::Error::Corrupt(_)) => {}
+                    Err(error) => return Err(error.into()),
+                }
                 recovered_shards.push(shard);
                 generations.insert(shard, status.generation);
             } else if matches!(status.restore_stage, RestoreStage::Paused(point) if point.source == cluster_id) {

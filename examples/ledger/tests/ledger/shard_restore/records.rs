@@ -293,3 +293,45 @@ async fn interrupted_command_continues_after_its_cut_has_been_discarded() {
     fixture.cluster.client.release_workflows().await.unwrap();
     run_transfer(&fixture.lost[0], "later", &fixture.healthy[0], 11).await.unwrap();
 }
+
+#[tokio::test]
+async fn purge_is_pending_from_the_start_of_a_comparison() -> Result<()> {
+    let mut fixture = Fixture::start(2, 1, false).await?;
+    let ledger = fixture.healthy[0].clone();
+    fixture.cluster.wait_for_backup().await;
+    insert_marker(&ledger).await?;
+    fixture.cluster.wait_for_backup().await;
+    assert!(!find_objects(&fixture, MARKER, "/segments/").await?.is_empty());
+    let survivor = fixture.lost_nodes.remove(0);
+    fixture.cluster.kill_node(&survivor)?;
+    fixture.lose_nodes().await?;
+    recover_survivors(&mut fixture.cluster, &fixture.lost_nodes).await?;
+    for ledger in [&ledger, &fixture.lost[0]] {
+        wait_until("the recovered shard commits", async || commit_step(ledger, 0).await.ok()).await;
+    }
+    // The comparison waits for a serving process before it reads the messages.
+    for server in fixture.cluster.list_nodes(Role::Server) {
+        fixture.cluster.kill_node(&server.name)?;
+    }
+    let arguments = ["compare-messages", &fixture.cluster.get_stores_option()?];
+    let mut child = fixture.cluster.build_backup_command(&arguments)?.spawn()?;
+    wait_until("the recovered shard has a record", async || {
+        let keys = fixture.cluster.get_bulk_probe().ok()?.list_keys().await.ok()?;
+        keys.iter().any(|key| key.contains("/meta/restored-")).then_some(())
+    })
+    .await;
+    child.kill().await?;
+    for server in fixture.cluster.list_nodes(Role::Server) {
+        fixture.cluster.start_node(&server.name)?;
+    }
+    ledger.delete().await?;
+    ledger.purge().await?;
+    let is_erased = async || find_objects(&fixture, MARKER, "/segments/").await.ok()?.is_empty().then_some(());
+    wait_until("the purge has rewritten the segments", is_erased).await;
+    assert_eq!(fixture.cluster.get_backup_status().await?["pending_purge_count"], 1);
+    assert!(fixture.cluster.client.release_workflows().await.is_err(), "no comparison has completed");
+    fixture.cluster.run_backup_command(&arguments).await?;
+    fixture.cluster.client.release_workflows().await?;
+    wait_for_purges(&fixture).await;
+    Ok(())
+}
