@@ -1,6 +1,6 @@
 # The known bugs of 0.4.0, and their state in 0.5.0
 
-Of 130 entries, **19 are fixed, 30 partly fixed and 38 open. 14 are no bug, and 15 have no possible fix. 5 were not reproduced, and 9 not examined.**
+Of 130 entries, **20 are fixed, 29 partly fixed and 38 open. 14 are no bug, and 15 have no possible fix. 5 were not reproduced, and 9 not examined.**
 
 A model collected them from the manual, the journal, the tests and the history of 0.4.0, without running anything. K1 to K17 lose data, K18 to K39 are wrong answers, K40 to K51 concern security and erasure,
 K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K103 to K119 are suspicions, and K120 to K130 are the manual's assumptions. Bugs that testers found later are not in this table.
