@@ -28,4 +28,5 @@ The expected failures for late requests are `known_issue_migration_that_kills_it
 ## Progress of another branch
 
 Any step of a workflow ends its suspicion at the next check, which runs once a second. So a branch that crashes over 1 s after its start is never blamed while another branch keeps committing, unless the crash names the workflow.
-[The options](bug-one-kill-pauses-workflow.md) are untried, and there is no test yet.
+[The options](bug-one-kill-pauses-workflow.md) are untried. With an abort after 2 s, the only serving process crashed 15 times in 37 s without a pause.
+The test is `known_issue_workflow_whose_thread_aborts_late_beside_a_committing_branch_is_paused`.

@@ -124,21 +124,23 @@ async fn wait_for_files(context: Context, paths: Vec<std::path::PathBuf>) -> Res
     Ok(())
 }
 
-/// One branch aborts on a spawned thread, each time after the other branch has committed steps in this process.
-async fn abort_beside_committing_branch(context: Context, (): ()) -> Result<()> {
+/// One branch aborts on a spawned thread, each time `delay_ms` after the other branch has committed steps in this process.
+async fn abort_beside_committing_branch(context: Context, delay_ms: u64) -> Result<()> {
     static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
     let call = async |is_faulty: bool| {
         if !is_faulty {
             CALL_COUNT.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_millis(20)).await;
             return Ok(());
         }
         while CALL_COUNT.load(Ordering::Relaxed) < 3 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
+        tokio::time::sleep(Duration::from_millis(delay_ms)).await;
         Ok(tokio::task::spawn_blocking(|| end_process(Fault::Abort)).await?)
     };
     let run_branch = async |is_faulty| {
-        for _ in 0..1_000 {
+        for _ in 0..10_000 {
             context.run("call", async |_| call(is_faulty).await).await?;
         }
         Ok(())

@@ -327,10 +327,21 @@ async fn third_kill_during_one_external_call_pauses_its_workflow_until_it_is_res
 
 #[tokio::test(flavor = "multi_thread")]
 async fn workflow_whose_thread_aborts_is_paused_although_another_branch_commits_before_each_crash() -> Result<()> {
+    check_abort_beside_committing_branch(0).await
+}
+
+/// See journal/bug-uncounted-crashes.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the serving processes still crash after")]
+async fn known_issue_workflow_whose_thread_aborts_late_beside_a_committing_branch_is_paused() {
+    check_abort_beside_committing_branch(3_000).await.unwrap();
+}
+
+async fn check_abort_beside_committing_branch(delay_ms: u64) -> Result<()> {
     let mut cluster = start_faulty_servers(1).await?;
     let session = cluster.client.session("acme");
     let run = async {
-        session.start_workflow("faulty", "abort_beside_committing_branch", Value::Null).await?;
+        session.start_workflow("faulty", "abort_beside_committing_branch", json!(delay_ms)).await?;
         anyhow::Ok(wait_for_status(&session, "faulty", "paused").await)
     };
     let reason = supervise_servers(&mut cluster, run).await?.0?.error.to_string();
