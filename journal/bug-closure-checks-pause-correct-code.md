@@ -42,6 +42,10 @@ Only a difference leads to the full comparison. To compare only at a function's 
 No wrapper is needed: while any dispatcher is scoped, `tracing` hides the subscriber from its own callbacks for new spans and events. So the SDK scopes the application's own dispatcher around a poll, and omits a draw during which it is hidden.
 Meanwhile a subscriber's nested events are dropped on all threads, so only a run whose replay has conflicted twice does that. It costs such a workflow two more replays for each load. The tests are in quirelog `workflows/subscriber_draws.rs`.
 
+**That fix first omitted a workflow's own draws under a scoped `NoSubscriber`.** A model tester drew a UUID inside `with_default(NoSubscriber::default(), ..)`, and after a restart a debit and its credit had different ids (2 of 2 runs; before that fix the workflow paused).
+The SDK had taken any `NoSubscriber` for a hidden subscriber. It now tests whether `get_default` is nested, by the address of its dispatcher. The tester's proposal, `get_current`, tells the same, but is not in the documented API of `tracing-core`.
+No release had that bug. The test is `draw_of_the_workflow_under_a_scoped_no_subscriber_still_pauses`.
+
 ## Open
 
 | The function captures | Result | Why it stays |

@@ -59,9 +59,16 @@ pub fn hash_draws() -> Option<ArgumentHash> {
 #[allow(unsafe_code)]
 mod interposer {
     use libc::{c_uint, c_void, size_t, ssize_t};
+    use tracing::dispatcher::get_default;
     use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-    use super::{DRAWS, RandomDraws, is_subscriber_visible};
+    use super::{DRAWS, RandomDraws};
+
+    /// Requires a scoped dispatcher. Every nested `get_default` then gets the same static, so the two calls agree only if
+    /// the outer one is nested too. A `NoSubscriber` that the workflow has scoped has another address.
+    fn is_in_subscriber_callback() -> bool {
+        get_default(|outer| get_default(|inner| std::ptr::eq(outer, inner)))
+    }
 
     /// # Safety
     ///
@@ -72,7 +79,7 @@ mod interposer {
         let written_bytes = unsafe { libc::syscall(libc::SYS_getrandom, buffer, size_bytes, flags) } as ssize_t;
         if let Some(RandomDraws { hash, excludes_subscriber }) = DRAWS.get()
             && written_bytes > 0
-            && (!excludes_subscriber || is_subscriber_visible())
+            && !(excludes_subscriber && is_in_subscriber_callback())
         {
             // SAFETY: the kernel has written that many bytes.
             let bytes = unsafe { std::slice::from_raw_parts(buffer.cast(), written_bytes as usize) };

@@ -6,6 +6,7 @@ use quirelog::testing::TestEngine;
 use quirelog::workflow::Status;
 use quirelog::{App, Context};
 use tracing::span::{Attributes, Id, Record};
+use tracing::subscriber::{NoSubscriber, with_default};
 use tracing::{Event, Metadata, Subscriber};
 use uuid::Uuid;
 
@@ -70,6 +71,12 @@ async fn subscriber_that_draws_for_each_span_and_event_pauses_no_replay() {
 #[tokio::test]
 async fn draw_of_the_workflow_beside_such_a_subscriber_still_pauses() {
     assert_eq!(run_traced_workflow(|| Uuid::new_v4().to_string(), false).await, Status::Paused);
+}
+
+#[tokio::test]
+async fn draw_of_the_workflow_under_a_scoped_no_subscriber_still_pauses() {
+    let draw_uuid = || with_default(NoSubscriber::default(), || Uuid::new_v4().to_string());
+    assert_eq!(run_traced_workflow(draw_uuid, false).await, Status::Paused);
 }
 
 #[tokio::test]
