@@ -19,12 +19,29 @@ Rejected without being run:
 
 **Cost.** The connection of such a run is closed. Its closure may see successes that are never committed.
 
-**Loops that need a true result** still hung if the statement needed a missing page or over 1,000 instructions, since no row can be made up. The first fix assumed that an inline run cannot wait. It can: it runs in a section whose worker
-the watchdog replaces. So from the 9,000th failed statement on, the cycle has a fourth mode, in which a statement waits for its pages and is not interrupted. All such statements share one further execution timeout, and a failed fetch ends the mode.
-A lower threshold would make a finite loop that ignores its errors wait for pages, with the session's lock, in a run that is discarded.
+**Open.** A loop that needs a returned or changed row still hangs if the statement needs a missing page, takes over 1,000 instructions, or exceeds the memory limit. No result can be made up for it.
+Made-up rows would end only a loop that accepts their types and values. Abandoning the closure's stack would leak its locks, and free what its scoped threads still borrow.
+`known_issue_closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss` is expected to fail.
 
-The tests are `closure_that_retries_until_it_reads_a_row_stops_after_a_page_miss`, `closure_that_retries_a_long_query_stops_after_an_interruption`, and on the engine `closure_that_retries_until_it_reads_a_row_completes_on_a_cold_session`.
+## A fix that was undone
 
-That wait takes no permit of the threads for steps, like any inline run that holds its worker.
+From the 9,000th failed statement on, the cycle had a fourth mode, in which a statement waited for its pages and was not interrupted. Those statements shared one further execution timeout. That ended the loops
+on a missing page or a long query. But a model tester found that it harmed finite closures that ignore errors, as with `unwrap_or(0)`. No release had it.
 
-**Limits.** A loop that retries a statement that exceeds a limit in every run cannot succeed, as on SQLite itself, so the hang timeout pauses its workflow. A current-thread runtime, which only tests use, cannot wait for a page.
+| Case | Without that fix | With it |
+| --- | --- | --- |
+| 20,000 lookups on a cold session of 60 MB, in an outage of the bucket | 201 small steps of that session, none over 1 s | A small step waited for the whole outage: 100.7 and 100.9 s |
+| The same with 50 ms of latency, and no outage | The workflow took 3.6 s, and no small step over 1 s | 13.1 s, and a small step waited 9.9 s |
+| 60,000 queries, beyond the default step timeout | `failed` after 34 s, with the timeout's error | `paused` as hung after 77 s |
+| The same with `--step-timeout=6s` | `failed` after 8.1 s | `paused` after 16.6 s |
+
+Each page had a new `BlockingSource`, so there was no read-ahead, the session's lock stayed held, and [a failed fetch was forgotten](bug-closure-waits-for-each-failed-fetch.md). A retry loop on one scan of 60 MB
+held its session for 66 s. The further timeout was also granted if the failure was that timeout, and twice 30 s exceeds the hang timeout of 45 s.
+
+**Untried.** The tester proposed these changes to that design:
+
+- Keep one source for the run, and release the session's lock before the first wait, since the run is discarded.
+- After a failed fetch, omit the fourth mode, or back off exponentially in statements.
+- Omit it after a timeout or an exceeded limit, or give it only a quarter of the execution timeout.
+
+None helps a statement that exceeds a limit in every run, which cannot succeed on SQLite itself either.

@@ -154,11 +154,6 @@ pub trait PageSource: Send + Sync {
     /// Returns page `number`, which must be in `1..=state().page_count`.
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError>;
 
-    /// As `read_page`, but it blocks the thread instead of reporting a miss, if the source can.
-    fn wait_for_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
-        self.read_page(number)
-    }
-
     /// Returns page `number` if the source itself holds it. Unlike a clone, that does not wait for the cold cache line
     /// of the page's reference count.
     fn borrow_page(&self, _number: PageNumber) -> Option<&Page> {

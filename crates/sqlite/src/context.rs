@@ -177,12 +177,7 @@ impl Context {
         };
         // An inline transaction's source never blocks, so the step path does not read the clock per page.
         let blocked_at = self.limits.get().inline_budget.is_none().then(Instant::now);
-        let read_page = || match self.get_failure_mode() {
-            // In an outage, each further statement would wait as long.
-            FailureMode::Complete => source.wait_for_page(number).inspect_err(|_| self.failed_statements.end_mode()),
-            _ => source.read_page(number),
-        };
-        let result = catch_unwind(AssertUnwindSafe(read_page)).unwrap_or_else(|payload| {
+        let result = catch_unwind(AssertUnwindSafe(|| source.read_page(number))).unwrap_or_else(|payload| {
             self.source_panic.set(Some(payload));
             Err(fetch_failure)
         });
@@ -222,16 +217,6 @@ impl Context {
         if self.sandbox.is_active.get() { self.failed_statements.get_mode() } else { FailureMode::Fail }
     }
 
-    /// Returns true if the failure mode has changed. The caller must then expire all prepared statements.
-    pub fn count_failed_statement(&self) -> bool {
-        let has_mode_changed = self.failed_statements.count_statement();
-        if self.failed_statements.is_first_completed_statement() {
-            self.limits.update(|limits| Limits { inline_budget: None, ..limits });
-            self.restart_timer(self.limits.get().execution_timeout);
-        }
-        has_mode_changed
-    }
-
     pub fn take_failure(&self) -> Option<Failure> {
         self.has_failed().then(|| self.failure.take()).flatten()
     }
@@ -249,15 +234,10 @@ impl Context {
         if !self.is_interruptible.get() {
             return false;
         }
-        let is_cancelled = || self.source.borrow().as_ref().is_some_and(|source| source.is_cancelled());
-        let time_check = self.timer.borrow_mut().check_limits(&self.limits.get());
-        if self.get_failure_mode() == FailureMode::Complete {
-            return time_check.is_err() || is_cancelled();
-        }
-        if let Err(failure) = time_check {
+        if let Err(failure) = self.timer.borrow_mut().check_limits(&self.limits.get()) {
             self.record_failure(failure);
         }
-        if is_cancelled() {
+        if self.source.borrow().as_ref().is_some_and(|source| source.is_cancelled()) {
             self.record_failure(Failure::Cancelled);
         }
         self.has_failed()

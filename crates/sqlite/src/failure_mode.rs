@@ -7,8 +7,6 @@ use std::cell::Cell;
 
 /// A closure that returns its errors never leaves the first mode.
 const STATEMENT_COUNT_PER_MODE: u32 = 100;
-/// A closure that ignores this many errors probably needs a true result. Earlier, a finite loop would wait for its pages twice.
-const FIRST_COMPLETED_STATEMENT: u32 = 90 * STATEMENT_COUNT_PER_MODE;
 
 /// What happens to a statement after the transaction has failed.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -18,8 +16,6 @@ pub(crate) enum FailureMode {
     Run,
     /// Like `Run`, but it inserts no row, updates no column and reads NULL, so that a write needs no page of its table.
     Skip,
-    /// Like `Run`, but it waits for missing pages. All such statements share one further execution timeout.
-    Complete,
 }
 
 /// Counts the statements that user code has attempted since the transaction failed.
@@ -32,20 +28,7 @@ impl FailedStatementCounter {
     }
 
     pub fn get_mode(&self) -> FailureMode {
-        use FailureMode::{Complete, Fail, Run, Skip};
-        match self.0.get().checked_sub(FIRST_COMPLETED_STATEMENT) {
-            None => [Fail, Run, Skip][(self.0.get() / STATEMENT_COUNT_PER_MODE % 3) as usize],
-            Some(count) => [Complete, Fail, Run, Skip][(count / STATEMENT_COUNT_PER_MODE % 4) as usize],
-        }
-    }
-
-    pub fn is_first_completed_statement(&self) -> bool {
-        self.0.get() == FIRST_COMPLETED_STATEMENT
-    }
-
-    /// Makes the next statement start the next mode.
-    pub fn end_mode(&self) {
-        self.0.update(|count| (count - count % STATEMENT_COUNT_PER_MODE).saturating_add(STATEMENT_COUNT_PER_MODE - 1));
+        [FailureMode::Fail, FailureMode::Run, FailureMode::Skip][(self.0.get() / STATEMENT_COUNT_PER_MODE % 3) as usize]
     }
 
     /// Returns true if the mode has changed. The caller must then expire all prepared statements.

@@ -15,11 +15,9 @@ use std::sync::{Arc, Weak};
 pub use blocking::BlockingSource;
 use quirelog_format::{DatabaseState, Page, PageNumber, PageReadError, PageSource, SessionUid};
 use quirelog_protocol::shard::SessionImage;
-use quirelog_watchdog::{exclude_from_hang_timeout, run_blocking};
 pub use retained_packs::RetainedPacks;
 pub use speculative::SpeculativeSource;
 pub(crate) use tail::Tail;
-use tokio::runtime::{Handle, RuntimeFlavor};
 
 use crate::archived::ArchivedBlobs;
 use crate::bulk::Priority;
@@ -102,16 +100,6 @@ impl PageSource for Snapshot {
     /// A delta that fails its check is also a miss: the fetch that follows reports the cause.
     fn read_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
         self.try_read_page(number).ok().flatten().ok_or(PageReadError::Miss(number))
-    }
-
-    fn wait_for_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
-        self.read_page(number).or_else(|miss| {
-            if !Handle::try_current().is_ok_and(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread) {
-                return Err(miss);
-            }
-            let source = View(Arc::new(self.clone())).create_blocking_source();
-            run_blocking(|| exclude_from_hang_timeout(|| source.read_page(number)))
-        })
     }
 
     fn borrow_page(&self, number: PageNumber) -> Option<&Page> {

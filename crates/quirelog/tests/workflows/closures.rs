@@ -56,33 +56,6 @@ async fn closure_is_called_again_on_new_variables_after_a_page_miss() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn closure_that_retries_until_it_reads_a_row_completes_on_a_cold_session() -> Result<()> {
-    static CALL_COUNT: AtomicU32 = AtomicU32::new(0);
-    static HAS_EXHAUSTED_ATTEMPTS: AtomicBool = AtomicBool::new(false);
-    let read_sum = async |context: Context, (): ()| {
-        context.now().await;
-        let retry_query = context.transact("scan", |db| {
-            CALL_COUNT.fetch_add(1, Ordering::Relaxed);
-            let sum = (0..100_000).find_map(|_| db.query_row(SUM_SQL, [1, 3_000], |row| row.get::<_, i64>(0)).ok());
-            HAS_EXHAUSTED_ATTEMPTS.fetch_or(sum.is_none(), Ordering::Relaxed);
-            Ok(sum)
-        });
-        retry_query.await
-    };
-    // On a loaded machine the closure's first run can be a blocking one, which waits for its pages.
-    for _ in 0..10 {
-        let mut engine = start_cold_engine(App::new().workflow("main", read_sum)).await?;
-        start_main(&mut engine).await?;
-        assert_eq!(engine.get_output::<i64>(SESSION, ID).await?, 6_000_000);
-        assert!(!HAS_EXHAUSTED_ATTEMPTS.load(Ordering::Relaxed), "a loop without a limit would never end");
-        if CALL_COUNT.swap(0, Ordering::Relaxed) > 1 {
-            return Ok(());
-        }
-    }
-    panic!("the closure missed no page");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn page_miss_does_not_repeat_a_held_attempt() -> Result<()> {
     static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
     static HAS_BEGUN: tokio::sync::Notify = tokio::sync::Notify::const_new();

@@ -169,7 +169,7 @@ unsafe fn fail_statement(statement: *mut ffi::sqlite3_stmt, error: &rusqlite::Er
 /// # Safety
 /// `database` must be open.
 unsafe fn count_failed_statement(database: *mut ffi::sqlite3, context: &Context) {
-    if context.sandbox.is_active.get() && context.count_failed_statement() {
+    if context.sandbox.is_active.get() && context.failed_statements.count_statement() {
         // SAFETY: guaranteed by the caller.
         unsafe { expire_statements(database) };
     }

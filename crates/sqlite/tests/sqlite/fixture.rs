@@ -26,10 +26,6 @@ impl PageSource for Snapshot {
         if self.missing_numbers.contains(&number.0) {
             return Err(PageReadError::Miss(number));
         }
-        self.wait_for_page(number)
-    }
-
-    fn wait_for_page(&self, number: PageNumber) -> Result<Page, PageReadError> {
         Ok(self.pages[number.0 as usize - 1].clone())
     }
 }
