@@ -1,6 +1,6 @@
 # Idle streams keep their buffers, outside every memory budget
 
-**Status.** Fixed, apart from the registered statements of workers.
+**Status.** Fixed, apart from registered statements.
 
 **Found by** an independent model tester of limits and tiers.
 
@@ -16,13 +16,18 @@
 
 **Cost.** A stream that pauses between large messages allocates its buffers again for each. That was not measured.
 
-**Registered statements** took up to twice 256 KiB for each stream, outside every budget. They last as long as their stream, so in the memory for requests some 500 full, idle streams would get all requests refused.
-Nor can the protocol refuse a registration without closing the stream. Three rules together make that refusal rare and brief:
+**Still open.** Registered statements take up to twice 256 KiB for each stream, outside every budget. Charging them to the memory for requests was rejected by argument: they last as long as their stream, so at the default of 256 MiB
+some 500 full, idle streams would get all requests refused. Nor can the protocol refuse a registration without closing the stream. The clients of 0.4.0 know no reply that makes them send a statement's text instead.
+The expected failure is `known_issue_registered_statements_count_against_the_memory_for_requests`.
 
-- Streams share equal statements, so any number of clients of one program cost one copy.
-- Distinct statements have a pool of their own, in which a token gets a share.
-- After a refusal, the idle streams that have statements close as they do at their idle timeout, so the retry finds room within a second.
+## A fix that was undone
 
-The tests are `registration_beyond_the_budget_is_refused_until_an_idle_stream_has_closed` and `streams_share_the_memory_of_equal_statements`. It costs a lock for each registration, and a pointer's indirection for each use. That was not measured.
+Streams shared equal statements, and distinct ones were charged to a pool with a share for each token. A refused registration closed its stream, and the idle streams that had statements. No release had this.
 
-**Limit.** A worker's registrations are not charged, because the end of its stream would count as a loss against its workflows.
+A model tester ran 220 busy Python clients with one token and the default options. Each had registered 400 statements with literals, 64 MiB in all. The next client's batch failed after 119 s with `overloaded` and the outcome `unknown`,
+on an otherwise healthy server. Without the fix, or with equal statements, all 230 clients succeeded.
+
+Only streams that had been silent for 500 ms were closed, so busy ones kept the share. A client registers a statement at its second use, also within one batch, so each retry on a new stream was refused again.
+One token's refusal also closed the idle streams of all other tokens, which freed nothing of its share.
+
+**Untried.** The tester proposed that the server choose the streams to close by token and age, and `drain` busy ones too. After such a close, clients could also stop registering at that endpoint for a while, though not those of 0.4.0.

@@ -85,7 +85,7 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 | A dry run's wait for a full worker | The same, and the session's retry lock | One for each session | None | Rules 1 to 3 |
 | A worker's function that keeps conflicting | The session's lock | 750 ms of silence, a sixth of the time | None | Its commit. **Nothing**, if it always pauses for longer |
 | A round of closing sessions | Their pages | The open sessions | Tails, until the close | The round's end, or 5 s |
-| An idle stream | Its registered statements | 256 KiB of text | Registered statements; **none** for a worker | The stream's end, or another's refusal |
+| An idle stream | Its registered statements | 256 KiB of text | **None** | The stream's end |
 | Temporary files of an open transaction | Disk space | Twice the database limit each | **None**; open transactions once they are in memory | The transaction's end |
 | Client's open transaction | Log, connection, parsed schema | 128 MiB | Open transactions | 60 s of silence, or 10 minutes |
 | Its lock | The session's writes | One ahead of a step | None | 10 to 750 ms of silence, or 5 s |
@@ -95,7 +95,7 @@ This covers the workflow runtime, the workers, interactive transactions and pins
 
 ## Not done
 
-- A worker's [registered statements](bug-idle-streams-keep-their-buffers.md) are outside the budgets.
+- A stream's [registered statements](bug-idle-streams-keep-their-buffers.md) are outside the budgets.
 - A write within 3 s of a delete gets `session_deleted` if it loses a reply, although its session exists again. Only a write that overlaps the delete is undecidable. Two fixes were not built.
   The refusal could state the delete's age, as in 0.3.0, so that a call with a generated key that began later binds again; that relies on the delete's time. And a delete's reply could carry the shard's sequence, which needs no clock but helps only the deleting client.
 - Temporary disk space has no share for each session. When open transactions fill the disk, other sessions' large steps continue in memory, within `--sql-memory`.

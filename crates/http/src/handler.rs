@@ -37,7 +37,7 @@ use crate::response::{Response, build_problem_response, build_raw_json_response,
 use crate::route::{LIBSQL_PREFIX, Route};
 use crate::security::Security;
 use crate::session_routes::SessionRequest;
-use crate::stream::{DecodedTransaction, StatementRegistry, Upgrade, accept_handshake};
+use crate::stream::{DecodedTransaction, Upgrade, accept_handshake};
 use crate::{console, libsql, process_routes, session_routes};
 
 pub(crate) const OWNER: HeaderName = HeaderName::from_static("quirelog-owner");
@@ -62,7 +62,6 @@ pub struct Handler {
     member: OnceLock<(Arc<SessionService>, IdentityHeader)>,
     pub(crate) limits: Limits,
     pub(crate) security: Security,
-    pub(crate) statement_registry: StatementRegistry,
     refusal_replies: RefusalReplies,
     transaction_durations: Histogram,
     query_durations: Histogram,
@@ -83,7 +82,6 @@ impl Handler {
             member: OnceLock::new(),
             limits: limits.clone(),
             security,
-            statement_registry: StatementRegistry::new(limits.request_memory_bytes),
             refusal_replies: RefusalReplies::new(),
             transaction_durations: histogram!("quirelog_request_duration_seconds", "route" => "transactions"),
             query_durations: histogram!("quirelog_request_duration_seconds", "route" => "query"),

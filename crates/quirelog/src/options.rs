@@ -80,8 +80,7 @@ pub struct ServeOptions {
     /// --memory-cache]
     #[arg(long, env = "QUIRELOG_TAIL_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes)]
     pub tail_memory: Option<u64>,
-    /// Memory for requests in progress, and as much again for unsent replies and for registered statements; beyond it they
-    /// get `overloaded`
+    /// Memory for requests in progress, and as much again for unsent replies; beyond it they get `overloaded`
     #[arg(long, env = "QUIRELOG_REQUEST_MEMORY", value_name = "SIZE", value_parser = parse_size_bytes, default_value = "256MiB")]
     pub request_memory: u64,
     /// Memory for replays of workflows, imports and clones; beyond it they wait. Exports have as much again

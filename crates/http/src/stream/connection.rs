@@ -71,7 +71,6 @@ pub async fn serve_stream(
         service,
         worker: None,
         statements: StatementTable::default(),
-        statement_refusal_count: handler.statement_registry.get_refusal_count(),
         reassembler: Reassembler::default(),
         has_written: &has_written,
         silence: Duration::ZERO,
@@ -122,8 +121,6 @@ struct Reader<'a> {
     /// From the first `worker` message.
     worker: Option<WorkerConnection>,
     statements: StatementTable,
-    /// Of the statement registry, at the last check.
-    statement_refusal_count: u64,
     reassembler: Reassembler,
     fragment_memory: Permit,
     /// The timer of the unfinished message, or why that message was discarded.
@@ -155,7 +152,7 @@ impl Reader<'_> {
                 _ = checks.tick() => {
                     self.check_token()?;
                     self.check_fragment_transfer();
-                    if self.check_statement_memory() || self.check_silence()? {
+                    if self.check_silence()? {
                         return Ok(End::Idle);
                     }
                 }
@@ -189,14 +186,6 @@ impl Reader<'_> {
             (self.reassembler, self.fragment_transfer) = (Reassembler::default(), Err(error));
             self.fragment_memory.try_resize(0).expect("a permit can shrink");
         }
-    }
-
-    /// Returns whether the stream should close, because it is idle and another has been refused the memory of its statements.
-    fn check_statement_memory(&mut self) -> bool {
-        let refusal_count = self.requests.handler.statement_registry.get_refusal_count();
-        let has_new_refusal = std::mem::replace(&mut self.statement_refusal_count, refusal_count) < refusal_count;
-        let is_idle = || !self.silence.is_zero() && self.worker.is_none() && self.requests.is_idle();
-        has_new_refusal && !self.statements.is_empty() && is_idle()
     }
 
     /// Returns whether the stream has been idle for too long.
@@ -270,12 +259,7 @@ impl Reader<'_> {
         match message.r#type {
             ClientMessageType::Request => self.requests.start_request(get_id()?, message, &self.statements)?,
             ClientMessageType::Cancel => self.requests.cancel_request(get_id()?),
-            ClientMessageType::Register => {
-                // The end of a worker's stream would count as a loss against its workflows.
-                let payer = self.worker.is_none().then(|| self.grant.get_admission_key());
-                let registry = &self.requests.handler.statement_registry;
-                self.statements.register_statement(get_id()?, message.body, registry, payer)?
-            }
+            ClientMessageType::Register => self.statements.register_statement(get_id()?, message.body)?,
             ClientMessageType::Ping => {
                 self.requests.outbox.push_message(br#"{"type":"pong""#, Bytes::new(), Delivery::Unordered)
             }

@@ -8,12 +8,10 @@
 mod connection;
 mod handshake;
 mod requests;
-mod statement_registry;
 mod statements;
 mod transaction;
 
 pub use connection::serve_stream;
 pub use handshake::{Upgrade, accept_handshake};
-pub use statement_registry::StatementRegistry;
 pub use statements::CompactBody;
 pub use transaction::DecodedTransaction;

@@ -4,18 +4,17 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use quirelog_admission::SessionKey;
 use quirelog_api::sql::Statement;
 use quirelog_engine::error::{Error, Result};
 use quirelog_stream::{MAX_REGISTERED_STATEMENT_BYTES, MAX_REGISTERED_STATEMENT_COUNT};
 use serde_json::value::RawValue;
 
-use super::statement_registry::{RegisteredStatement, StatementRegistry};
-
 #[derive(Default)]
 pub struct StatementTable {
-    /// By id.
-    statements: Vec<Arc<RegisteredStatement>>,
+    /// By id: the text of a statement's object, up to the value of its `params`.
+    prefixes: Vec<Arc<str>>,
+    /// By id, without parameters.
+    statements: Vec<Statement<'static>>,
     size_bytes: usize,
 }
 
@@ -28,18 +27,8 @@ pub struct CompactBody {
 }
 
 impl StatementTable {
-    pub fn is_empty(&self) -> bool {
-        self.statements.is_empty()
-    }
-
-    pub fn register_statement(
-        &mut self,
-        id: u64,
-        statement: Option<&RawValue>,
-        registry: &StatementRegistry,
-        payer: Option<SessionKey>,
-    ) -> Result<()> {
-        let (expected_id, json) = (self.statements.len(), statement.map_or("", RawValue::get));
+    pub fn register_statement(&mut self, id: u64, statement: Option<&RawValue>) -> Result<()> {
+        let (expected_id, json) = (self.prefixes.len(), statement.map_or("", RawValue::get));
         if id != expected_id as u64 {
             return Err(Error::invalid_request(format!(
                 "a statement is registered with id {id}, expected {expected_id}"
@@ -55,15 +44,15 @@ impl StatementTable {
         let fields = json.strip_suffix('}').ok_or_else(|| reject("expected an object".into()))?;
         let prefix = format!(r#"{fields},"params":"#);
         let statement = serde_json::from_str(&format!("{prefix}[]}}")).map(Statement::into_owned);
-        let statement = statement.map_err(|error| reject(error.to_string()))?;
-        self.statements.push(registry.share_statement(&prefix, statement, payer)?);
+        self.statements.push(statement.map_err(|error| reject(error.to_string()))?);
+        self.prefixes.push(prefix.into());
         Ok(())
     }
 
     /// Also returns the size of the statement's JSON text.
     pub fn find_statement(&self, id: u64) -> Option<(&Statement<'static>, usize)> {
-        let registered = self.statements.get(usize::try_from(id).ok()?)?;
-        Some((&registered.statement, registered.prefix.len()))
+        let index = usize::try_from(id).ok()?;
+        Some((self.statements.get(index)?, self.prefixes[index].len()))
     }
 
     /// Joins the fields `body` and `statements` of a message.
@@ -100,7 +89,7 @@ impl StatementTable {
 
     fn resolve_pair<'a>(&self, pair: &'a str) -> Option<(&Arc<str>, &'a str)> {
         let (id, parameters) = pair.split_once(',')?;
-        Some((&self.statements.get(id.trim_ascii().parse::<usize>().ok()?)?.prefix, parameters))
+        Some((self.prefixes.get(id.trim_ascii().parse::<usize>().ok()?)?, parameters))
     }
 }
 

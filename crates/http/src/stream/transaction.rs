@@ -118,9 +118,9 @@ mod tests {
     const MESSAGE: &str = r#"{"type":"request","id":7,"method":"POST","path":"/v1/sessions/a%C3%A5/transactions","headers":{"idempotency-key":" k","quirelog-bound-sequence":"3"},"statements":[[0,[1,-20,1.5,"å\n",null,true,{"$base64":"AP8="}]],[1,[]]]}"#;
 
     fn create_table() -> StatementTable {
-        let (mut table, registry) = (StatementTable::default(), crate::stream::StatementRegistry::new(1 << 20));
+        let mut table = StatementTable::default();
         for (id, json) in (0..).zip([r#"{"sql":"A"}"#, r#"{"sql":"B \"b\"","expect_changes":1,"mode":"driver"}"#]) {
-            table.register_statement(id, Some(&RawValue::from_string(json.into()).unwrap()), &registry, None).unwrap();
+            table.register_statement(id, Some(&RawValue::from_string(json.into()).unwrap())).unwrap();
         }
         table
     }
