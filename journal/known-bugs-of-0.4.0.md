@@ -1,6 +1,6 @@
 # The known bugs of 0.4.0, and their state in 0.5.0
 
-Of 130 entries, **20 are fixed, 29 partly fixed and 38 open. 14 are no bug, and 15 have no possible fix. 5 were not reproduced, and 9 not examined.**
+Of 130 entries, **19 are fixed, 29 partly fixed and 39 open. 14 are no bug, and 15 have no possible fix. 5 were not reproduced, and 9 not examined.**
 
 A model collected them from the manual, the journal, the tests and the history of 0.4.0, without running anything. K1 to K17 lose data, K18 to K39 are wrong answers, K40 to K51 concern security and erasure,
 K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K103 to K119 are suspicions, and K120 to K130 are the manual's assumptions. Bugs that testers found later are not in this table.
@@ -74,7 +74,7 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K60 | Throughput falls under overload | Partly fixed | It is 84 to 113% of the capacity at five times that load, and 76% for the Python worker ([details](past-saturation.md)) | |
 | K61 | Offloaded sessions need the bucket, and a restart loses their cached indexes | Open | The first is what offloading means, and both are documented. Untried: keep the indexes in the disk cache ([details](waits-and-budgets.md)) | Agreed on the rest |
 | K62 | A tokio timer inside `Shared` never expires | Fixed | It pauses the workflow, as other tokio timers do ([details](bug-shared-timer-never-expires.md)) | |
-| K63 | A closure that retries every SQL error hangs | Fixed | It gets its missing pages, and a long query ends it. A statement that always exceeds a limit cannot succeed ([details](bug-closure-ignores-interruption.md)) | Agreed on the rest |
+| K63 | A closure that retries every SQL error hangs | Open | A fix was undone: it blocked a session for a whole outage of the bucket, and paused a workflow that should fail at its step timeout ([details](bug-closure-ignores-interruption.md)) | |
 | K64 | In a bucket outage, a large step blocks its session at each attempt | Partly fixed | With a silent bucket it takes 19 s once, and then 1 s. One that refuses only uploads still costs 15 s each time ([details](bug-refused-upload-blocks-session.md)) | |
 | K65 | Five replicas wait after two empty disks beside a dead voter | No fix possible | Each alternative loses steps or waits after only two faults ([details](bug-two-empty-disks-wait-for-a-dead-voter.md)) | Agreed |
 | K66 | After a clock jump, workflows wait while half of the store nodes are down | Fixed | Half of the nodes can confirm the system clock. Fewer cannot ([details](bug-clock-check-asks-one-zone.md)) | Agreed on the rest |
