@@ -80,6 +80,7 @@ An entry's area follows from the words in its file name.
 - [Contradictions in the manual of 0.4.0](contradictions-in-the-manual.md)
 - [Coordinating hundreds of serving processes](coordination-at-scale.md)
 - [The cost of the fixes of 0.5.0](cost-of-the-fixes-of-0.5.0.md)
+- [The cost of the later fixes](cost-of-the-later-fixes.md)
 - [The types of Django's expressions](django-value-types.md)
 - [Intermittent failures of the end-to-end tests](end-to-end-failures.md)
 - [A workflow core without a language, and branches that the engine owns](engine-owned-branches.md)
