@@ -19,3 +19,6 @@ The test is `timer_of_a_closed_hot_session_expires_while_offloaded_ones_wait_for
 **Cost.** Requests are sure of an eighth of the table instead of a quarter.
 
 **Open,** by reading: a listing has the earliest 65,536 due sessions of a process in a shard, and cannot be continued. So more than that hide the later ones. A cursor needs a new query. No test opens that many sessions.
+
+**Also open.** With `--max-open-sessions 20` and 100 due offloaded sessions, a model tester saw all 40 entries taken in an outage: none of 60 hot timers expired, and every step got `overloaded` (3 of 3 runs, and also before the fix for hot sessions).
+With 600 and 1,300, hot timers and steps worked, with 914 sessions open. The suspected cause is that `request_maintenance` opens sessions without the limit of wake-ups. No fix was attempted, and it has no test.

@@ -28,6 +28,6 @@ A model tester ran 220 busy Python clients with one token and the default option
 on an otherwise healthy server. Without the fix, or with equal statements, all 230 clients succeeded.
 
 Only streams that had been silent for 500 ms were closed, so busy ones kept the share. A client registers a statement at its second use, also within one batch, so each retry on a new stream was refused again.
-One token's refusal also closed the idle streams of all other tokens, which freed nothing of its share.
+One token's refusal also closed the idle streams of all other tokens, which freed nothing of its share. In one run, 45 read-only tokens with 828 busy streams made another tenant's batch fail.
 
 **Untried.** The tester proposed that the server choose the streams to close by token and age, and `drain` busy ones too. After such a close, clients could also stop registering at that endpoint for a while, though not those of 0.4.0.
