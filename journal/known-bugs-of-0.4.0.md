@@ -16,14 +16,14 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K2 | Beside a running loser, a TypeScript workflow returns without its unawaited steps | Open | A fix for sleeping losers was undone: it lost a signal and paused a correct program ([details](bug-typescript-race-loser-hides-unawaited-steps.md)) | |
 | K3 | Runs of journal version 1 miss a signal after a held `select` or a peek | Open | No new attempt. See also [peeks](bug-peeked-step-never-completes.md) ([details](bug-held-stop-sends-one-more.md)) | |
 | K4 | Unconsumed signals end with their workflow | No bug | The workflow's code chose to end, and the manual states the rule ([manual](../docs/workflows.md#signals)) | Agreed |
-| K5 | A forced recovery loses received messages silently | Partly fixed | With a backup they are delivered again, except signals beyond the limit of 10,000. Without one the shard is held, and no fix is possible ([details](settling-a-forced-recovery.md)) | Agreed on the rest |
+| K5 | A forced recovery loses received messages silently | Partly fixed | With a backup they are delivered again. Without one the shard is held, and no fix is possible ([details](settling-a-forced-recovery.md)) | Agreed on the rest |
 | K6 | An unsynced receipt can hide a rollback | Open | The default is a deliberate trade-off, and is unchanged. `--strict-receipts` removes it ([details](receipt-sync.md)) | |
 | K7 | Store machines that resume from a memory snapshot serve old state for seconds | Open | Untried: treat a gap in the clocks as a reboot, and verify ([details](old-disks.md)) | |
 | K8 | Five replicas continue on two old disks beside a silent voter | Open | Going on after three faults is no bug. But a forced recovery on all five discards a survivor's steps. Untried: refuse it if committed logs conflict ([details](bug-five-replicas-stop-beside-two-dead-nodes.md)) | |
 | K9 | A shard restore cannot deliver some lost messages | Open | They are listed, and the target is held. Untried: keep the signal of a lost start, and pause the next workflow with that id ([details](what-a-restore-cannot-settle.md)) | Agreed on the rest |
-| K10 | A session restore loses signals of runs before a `continue_as_new` | Partly fixed | They are read from the backup, or the restore is refused. A tester still lost those of a workflow that began after the restored state ([details](bug-session-restore-loses-signals-of-earlier-runs.md)) | |
+| K10 | A session restore loses signals of runs before a `continue_as_new` | Partly fixed | They are read from the backup, or the restore is refused. Open: [those of a workflow that began later](bug-restore-drops-signals-of-later-workflow.md), if only transactions of 0.4.0 sent them ([details](bug-session-restore-loses-signals-of-earlier-runs.md)) | |
 | K11 | Damage to the leader's backup queue causes a gap | Fixed | From cluster version 6, the peers repair the queue ([details](bug-damaged-queue-chunk-causes-backup-gap.md)) | |
-| K12 | A long backup queue is dropped | Partly fixed | Fixed for one process's bursts and for 1,024 images. Eight processes still caused gaps on a healthy bucket. The bound of 48 MiB of pinned manifests remains, and no log line reports the drop ([details](bug-bucket-outage-drops-backup-history.md)) | |
+| K12 | A long backup queue is dropped | Partly fixed | Fixed for 1,024 images, and for one process's bursts at a bucket latency of up to 500 ms. Eight processes still caused gaps on a healthy bucket. The bound of 48 MiB of pinned manifests remains, and no log line reports the drop ([details](bug-bucket-outage-drops-backup-history.md)) | |
 | K13 | A restore on demand commits steps outside the backup, and may never finish | Open | Untried: finish and list the unreadable sessions, and record the admitted sessions' steps at once ([details](restore-on-demand.md)) | |
 | K14 | A discard of lost history races a forced recovery | Fixed | The discard no longer deletes the recovery's packs ([details](bug-discard-passes-recovery.md)) | |
 | K15 | An idle session's lost image is never replaced | Partly fixed | From cluster version 6, a missing or resized one is. A damaged one still takes `verify` and a step ([details](bug-lost-image-is-not-replaced.md)) | |
@@ -32,7 +32,7 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K18 | Rust closures with nondeterministic captures commit wrong rows after a replay | Open | No new prototype ([details](bug-typescript-closures-are-unchecked.md)) | |
 | K19 | The same in Python and TypeScript, through objects that are not inspected | Open | A Python prototype found locks and function attributes, but paused correct programs ([details](bug-typescript-closures-are-unchecked.md)) | |
 | K20 | A libSQL URL for an id that ends in `/db` reaches another session | No fix possible | The requests equal those of a valid URL of 0.4.0 ([details](bug-libsql-url-reaches-shorter-id.md)) | Agreed |
-| K21 | After a shard restore, a changed message takes effect twice | Partly fixed | The sender pauses first. Open: a session that is created again after the release, and [a shifted message](bug-restored-sender-shifts-its-message.md) ([details](bug-restored-shard-repeats-changed-message.md)) | |
+| K21 | After a shard restore, a changed message takes effect twice | Partly fixed | The sender pauses first. Open: [the message of a lost child](bug-lost-parent-repeats-message-of-child.md), a session that is created again after the release, and [a shifted message](bug-restored-sender-shifts-its-message.md) ([details](bug-restored-shard-repeats-changed-message.md)) | |
 | K22 | A forced recovery repeats sent messages silently | Partly fixed | With a backup they are listed, and the sender is held. Without one the shard is held. Untried: list them by a scan of the live targets ([details](what-a-restore-cannot-settle.md)) | |
 | K23 | A call that loses a race with a timer can be both refunded and credited | No fix possible | A lost call and a lost reply look alike, and correct programs drop sent calls too ([details](call-deadlines.md)) | Agreed |
 | K24 | Values that workflow code stores in a service are not checked | Open | A prototype missed the case, and paused correct services ([details](bug-typescript-closures-are-unchecked.md)) | |
@@ -88,7 +88,7 @@ K52 to K80 are crashes, hangs and outages, K81 to K102 break other promises, K10
 | K74 | A change to three replicas can select two that have just died | No fix possible | Two deaths exceed what three replicas tolerate ([details](bug-five-replicas-stop-beside-two-dead-nodes.md)) | Agreed |
 | K75 | Concurrent restores or recoveries of one shard interfere | Open | No fix was attempted ([details](bug-concurrent-restores-fence-each-other.md)) | |
 | K76 | A message waits behind an undeliverable one, or for its target's shard | No bug | These stated limits lose nothing, and follow in part from the promised order ([manual](../docs/messages.md#limits)) | Agreed |
-| K77 | Sessions that wait for the bucket delay the timers of hot ones | Partly fixed | Fixed for a full table of sessions. By reading, over 65,536 due sessions of one process in one shard still hide later ones ([details](bug-due-sessions-filled-the-session-table.md)) | |
+| K77 | Sessions that wait for the bucket delay the timers of hot ones | Partly fixed | Fixed, unless `--max-open-sessions` is very small. By reading, over 65,536 due sessions of one process in one shard still hide later ones ([details](bug-due-sessions-filled-the-session-table.md)) | |
 | K78 | Healthy serving processes are removed as slow | Partly fixed | One cause is fixed, on a simulated clock. The removal at a first pause above 0.6 s has no fix ([details](bug-common-delays-exclude-servers.md)) | Agreed on the rest |
 | K79 | One tenant's overload raised the others' latency before 0.3.0 | Not examined | It needs a quiet machine, and was not measured again ([details](past-saturation.md)) | |
 | K80 | A node's exit can end in a `SIGSEGV` | Fixed | Its threads are joined ([details](bug-crash-at-exit.md)) | |
