@@ -673,6 +673,37 @@ def test_known_issue_json_default_equals_a_key_in_a_count_of_distinct_values(dat
 
 
 @pytest.mark.parametrize("alias", ALIASES)
+@pytest.mark.parametrize("stores_bare_values", [False, True])
+def test_generated_json_matches_its_key_in_members_and_joins(
+    databases: None, monkeypatch: pytest.MonkeyPatch, alias: str, stores_bare_values: bool
+) -> None:
+    """With `stores_bare_values`, the generated columns are those of a table that release 0.4.0 created."""
+    if stores_bare_values:
+        monkeypatch.setattr("quirelog.django.schema.compile_json_text", lambda compiler, node: compiler.compile(node))
+    default, values = Value("none", models.JSONField()), ["12", "José"]
+    expressions = {
+        "code": F("details__a"),
+        "defaulted": Coalesce("details__a", default),
+        "bare": NullIf("details__a", default),
+    }
+    fields = {
+        name: models.GeneratedField(expression=expression, output_field=models.JSONField(), db_persist=True)
+        for name, expression in expressions.items()
+    }
+    fields |= {"details": models.JSONField(), "parent": models.ForeignKey("scratch.Row", models.CASCADE, null=True)}
+    with create_row_model(alias, fields) as state:
+        rows = get_rows(state, alias).order_by("pk")
+        for value in values:
+            rows.create(details={"a": value})
+        for member in (*expressions, Cast("details__a", models.JSONField())):
+            assert list(rows.values_list(JSONArray(member), flat=True)) == [[value] for value in values]
+        assert rows.filter(code=F("bare")).count() == 2
+        assert rows.filter(code__icontains="osé").count() == 1
+        inherited_rows = rows.annotate(inherited=Coalesce("parent__defaulted", "details__a"))
+        assert inherited_rows.filter(inherited=F("details__a")).count() == 2
+
+
+@pytest.mark.parametrize("alias", ALIASES)
 def test_generated_json_keeps_its_type(databases: None, alias: str) -> None:
     code = models.GeneratedField(expression=F("details__code"), output_field=models.JSONField(), db_persist=True)
     with create_row_model(alias, {"details": models.JSONField(), "code": code}) as state:

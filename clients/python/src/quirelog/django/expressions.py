@@ -64,7 +64,15 @@ from .conversions import (
     get_conversion,
     get_schema_template,
 )
-from .json_values import compile_json_text, convert_comparison, has_json_text, tag_sort_key
+from .json_values import (
+    compile_json_text,
+    convert_comparison,
+    expand_generated_keys,
+    has_json_text,
+    resolve_generated_sort_key,
+    resolve_json_member,
+    tag_sort_key,
+)
 from .operations import Fragment, fill_template
 from .subqueries import list_row_set_operands
 from .value_types import (
@@ -566,7 +574,7 @@ def _compile_json_container(node: Any, compiler: Any) -> Fragment:
     container.set_source_expressions(
         [
             _JsonMember(member, None) if infer_value_type(member) is BOOLEAN or has_json_text(member) else member
-            for member in node.get_source_expressions()
+            for member in map(resolve_json_member, node.get_source_expressions())
         ]
     )
     return _compile_with_django(container, compiler)
@@ -575,7 +583,9 @@ def _compile_json_container(node: Any, compiler: Any) -> Fragment:
 @_compile_operation.register(OrderBy)
 def _compile_order(node: Any, compiler: Any) -> Fragment:
     order = node.copy()
-    order.expression = tag_sort_key(node.expression)
+    # An index keeps its column, and a union can sort only by its result columns.
+    keeps_column = _is_in_schema(compiler) or compiler.query.combinator
+    order.expression = tag_sort_key(node.expression if keeps_column else resolve_generated_sort_key(node.expression))
     return _compile_with_django(order, compiler)
 
 
@@ -612,6 +622,10 @@ def _infer_literal_type(operands: list[Any]) -> ValueType | None:
 @_compile_operation.register(Lookup)
 def _compile_lookup(node: Any, compiler: Any) -> Fragment:
     """Gives the operands one type. As text, a date is less than its own midnight, and greater than every number."""
+    if node.lookup_name == "icontains":
+        # The JSON text of a generated column escapes non-ASCII characters.
+        node = copy(node)
+        node.lhs = expand_generated_keys(node.lhs)
     if node.lookup_name not in _COMPARISON_NAMES:
         return _compile_with_django(node, compiler)
     if (json_lookup := convert_comparison(node)) is not None:

@@ -15,10 +15,11 @@ from copy import copy
 from functools import partial
 from typing import Any
 
-from django.db.models import Expression, ExpressionWrapper, Field, Func, JSONField, Subquery, Value, Window
+from django.db.models import Case, Expression, ExpressionWrapper, Field, Func, JSONField, Subquery, Value, When, Window
 from django.db.models.expressions import Col, ExpressionList, Ref
 from django.db.models.fields.json import KeyTransform, compile_json_path
 from django.db.models.functions import Cast, Greatest, JSONArray, JSONObject, Least, NullIf
+from django.db.models.lookups import IsNull
 from django.db.models.sql import Query
 
 from .operations import Fragment, fill_template
@@ -170,18 +171,39 @@ def _resolve_generated_key(node: Any) -> Any | None:
     expression = node.target.expression.resolve_expression(Query(model, alias_cols=node.alias is not None))
     if get_declared_type(expression) is not JSON or _has_text_form(expression):
         return None
-    return expression.relabeled_clone({model._meta.db_table: node.alias})
+    expression = expression.relabeled_clone({model._meta.db_table: node.alias})
+    if _is_key_transform(expression):
+        return expression
+    # An outer join without a match makes the column NULL, but not a default in its expression.
+    return Case(When(IsNull(node, False), then=expression), output_field=JSONField())
 
 
-def _expand_generated_keys(node: Any) -> Any:
+def _has_generated_key(node: Any) -> bool:
+    return any(_resolve_generated_key(leaf) is not None for leaf in _list_leaves(node))
+
+
+def expand_generated_keys(node: Any) -> Any:
     """Such a column has no known form: a table of release 0.4.0 holds bare values until its next rebuild."""
-    if all(_resolve_generated_key(leaf) is None for leaf in _list_leaves(node)):
+    if not _has_generated_key(node):
         return node
     if isinstance(node, Col):
         return _resolve_generated_key(node)
     if isinstance(node, Ref | Cast | Conversion):
         return _UnquotedValue(node, output_field=JSONField())
-    return _replace_selected_operands(node, _expand_generated_keys)
+    return _replace_selected_operands(node, expand_generated_keys)
+
+
+def resolve_generated_sort_key(node: Any) -> Any:
+    """Returns the key of a generated column. As JSON text, "Ann Lee" would precede "Ann", and 10 would precede 9."""
+    key = _resolve_generated_key(node.source if isinstance(node, Ref) else node)
+    return key if key is not None and _is_taggable(key) else node
+
+
+def resolve_json_member(node: Any) -> Any:
+    """Returns `node` without the generated columns and the JSON-to-JSON cast, which hide the form of its values."""
+    if isinstance(node, Cast) and all(get_declared_type(part) is JSON for part in (node, *node.source_expressions)):
+        return resolve_json_member(*node.source_expressions)
+    return expand_generated_keys(node)
 
 
 def has_json_text(node: Any) -> bool:
@@ -190,7 +212,7 @@ def has_json_text(node: Any) -> bool:
     def has_known_form(node: Any) -> bool:
         if operands := list_value_operands(node):
             return all(map(has_known_form, operands))
-        return isinstance(node, Col | Value | Cast | JSONArray | JSONObject | _TaggedValue)
+        return isinstance(node, _TaggedValue) or _has_text_form(node)
 
     return infer_value_type(node) is JSON and has_known_form(tag_key_transforms(node) or node)
 
@@ -234,21 +256,23 @@ def convert_comparison(lookup: Any) -> Any | None:
     nodes = [left, *(Value(element, left.output_field) if is_constant else element for element in elements)]
     if not elements or any(get_declared_type(node) is not JSON for node in nodes):
         return None
-    if all(map(_has_text_form, nodes)):
+    # Two generated columns can have different forms, and an inequality has to agree with `resolve_generated_sort_key`.
+    generated_limit = 1 if lookup.lookup_name in ("exact", "in") else 0
+    if all(map(_has_text_form, nodes)) and sum(map(_has_generated_key, nodes)) <= generated_limit:
         return None
 
     # A key's own lookups convert constants to the bare form. Django selects a field's if it resolves the key later.
     has_field_lookup = type(lookup) is JSONField.get_lookups()[lookup.lookup_name]
     if is_constant and isinstance(left, Ref) and has_field_lookup and all(map(_is_key_transform, _list_leaves(left))):
         return _select_key_lookup(lookup)
-    operands = list(map(_expand_generated_keys, nodes))
+    operands = list(map(expand_generated_keys, nodes))
     is_union = has_several and getattr(getattr(right, "query", right), "combinator", None)
     result = copy(lookup)
     if not is_union and all(map(_is_taggable, operands)):
         if not has_field_lookup and all(isinstance(node, KeyTransform | Value) for node in nodes):
             return None
         operands = list(map(_tag_value, operands))
-    elif all(map(operator.is_, operands, nodes)):
+    elif is_constant or all(map(operator.is_, operands, nodes)):
         return None
     if isinstance(left, KeyTransform):
         # A key's own lookups would convert the parameters of the right side.
