@@ -47,3 +47,6 @@ In the last run the large steps are at their limit of 16 s, beyond which a step 
   A reservation in the shard, or a share that depends on the number of processes, is untried. The expected failure is `known_issue_burst_of_many_processes_leaves_no_gap_on_a_healthy_bucket`.
 - Small ledgers must commit in an outage, but staged commits and imports need not. A second model proposed that the serving process refuses those while the queue is stalled and has no room.
   That would keep the history whenever the small steps alone fit. It is untried, and has no test.
+
+**Cost of letting commits pass.** A model tester ran twelve writers of 3 MB beside eight clients of 200 kB, on a budget of 64 MiB at a latency of 1 s. Four of four runs had a gap, and 77 to 196 large steps got `hot_tier_full`.
+With the fair lock none of four had one, but the smaller steps waited for up to 60 s. Release 0.4.0 has the gap too. At 500 ms there was none in three runs. Steps of 50 kB, which reserve no room, left a gap in both builds.

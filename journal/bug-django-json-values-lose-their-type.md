@@ -44,4 +44,8 @@ A key's `exact` with such a form on its right side fails with "malformed JSON", 
 As in Django's SQLite backend, a union's string `"12"` is read as a number, a whole column sorts as text, a key's own lookups take the string `"null"` for `null` and order booleans as text, and `startswith` and `iexact` on a default or a subquery ignore the quotes that PostgreSQL matches.
 Giving the default the bare form instead would make `has_key` and further keys fail on a string default.
 
+**Generated columns.** A third model tester found that the two stored forms still differed in `JSONObject`, `icontains`, `ORDER BY` and a comparison of two such columns, and that an outer join without a match yielded the expression's default.
+Those uses now read the column's expression. In that tester's 1,499 cases, those in which only 0.4.0 agrees with PostgreSQL fell from 33 (new tables) and 53 (upgraded ones) to 6 each. Five of them order values of different types, and the sixth returns rows where PostgreSQL fails.
+The cost is the column's index for those uses, and four rare `JSONObject` cases that have 0.4.0's wrong type again. The order has no test in the suite, and nobody else has tested this change.
+
 **Tests.** `test_json_values_match`, `test_json_keys_with_defaults_match` (seeded), `test_json_operands_of_different_forms_match` (seeded, all pairs of forms, with both forms of a generated column), `test_generated_json_keeps_its_type` and the expected failures `test_known_issue_json_*` in `test_django_postgresql.py`, and `test_json_member_that_the_application_extracts_keeps_its_type`.

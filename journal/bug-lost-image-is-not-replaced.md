@@ -12,3 +12,5 @@ Finding other damage would take a GET for each idle session, which is what `veri
 **Cost.** One command at cluster version 6. At most once for each base and sweep, a read of the catalog and one LIST for each thousand objects.
 
 **Test.** `lost_image_is_replaced_although_its_session_stays_idle` in `crates/quirelog/tests/http/idle_images.rs`.
+Its first form polled the verification, which takes 10 s while an object is missing, until the old bases had expired. That exceeded its 60 s on MinIO in every run, although the image had been replaced at once.
+It now waits for the new object, lets those bases expire, and then requires the same clean verification and restore.

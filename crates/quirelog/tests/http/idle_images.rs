@@ -150,11 +150,15 @@ async fn lost_image_is_replaced_although_its_session_stays_idle() {
     let [path] = list_image_paths(&backup).await.try_into().unwrap();
     backup.cluster.bulk.delete(&path).await.unwrap();
     assert!(!backup.list_problems().await.is_empty(), "the latest cut does not need the object");
+    // A verification waits 10 s for the missing object, so it is not the condition.
     wait_until(async || {
         advance_bases(&backup, 1).await;
-        backup.list_problems().await.is_empty()
+        !list_image_paths(&backup).await.is_empty()
     })
     .await;
+    // The bases that name the lost object expire.
+    advance_bases(&backup, 6).await;
+    wait_until(async || backup.list_problems().await.is_empty()).await;
     let time_ms = backup.take_time_ms().await;
     let restored = backup.restore_into_new_cluster(time_ms).await;
     assert_eq!(restored.api.query_value("a", LIST_SQL).await, VALUE);

@@ -1116,6 +1116,40 @@ async fn refusal_names_the_transactions_that_signalled_a_pruned_run_of_a_later_w
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn restore_undoes_a_transaction_that_started_and_signalled_the_first_workflow() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    let workflows = json!({
+        "start": [{"id": "collector", "name": "collect", "input": null}],
+        "signal": [{"id": "collector", "name": "item", "payload": "1"}],
+    });
+    let body = json!({"statements": [], "workflows": workflows});
+    let reply = fixture.backup.api.post("/v1/sessions/a/transactions", body).await.expect_ok();
+    fixture.send_item_in_transaction("2").await;
+    fixture.send_item_in_transaction("3").await;
+    fixture.restore_with_loss(lsn, &format!("at the LSNs [{}, ", reply["lsn"])).await;
+}
+
+/// See journal/bug-restore-drops-signals-of-later-workflow.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the refusal names the signal again")]
+async fn known_issue_second_restore_names_no_signal_that_the_first_one_has_named() {
+    let fixture = Fixture::start().await;
+    let lsn = fixture.get_lsn().await;
+    fixture.start_workflow("a", "collector", "collect", Value::Null, "waiting").await;
+    let named_lsn = fixture.send_item_in_transaction("1").await;
+    fixture.send_item_in_transaction("2").await;
+    fixture.send_item_in_transaction("3").await;
+    fixture.restore_with_loss(lsn, &format!("at the LSNs [{named_lsn}, ")).await;
+    fixture.release(json!({"requested": "rerun", "signals": "redeliver"})).await.expect_ok();
+    fixture.wait_for_status("a", "collector", "paused").await;
+    fixture.send_signal_in_transaction("collector", "item", "4").await;
+    let refusal = fixture.backup.api.post(RESTORE_PATH, json!({"lsn": lsn})).await.expect_error(400, "invalid_request");
+    let is_named = refusal["detail"].as_str().unwrap().contains(&format!("at the LSNs [{named_lsn}, "));
+    assert!(!is_named, "the refusal names the signal again");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn accepted_loss_delivers_no_signal_of_a_transaction_that_the_refusal_has_named() {
     for is_started_later in [false, true] {
         let fixture = Fixture::start().await;

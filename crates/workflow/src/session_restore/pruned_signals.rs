@@ -11,7 +11,7 @@ use quirelog_sqlite::{ConnectionPool, PoolOptions};
 
 use crate::shard_restore::query_archived_state;
 use crate::tables::undone::{Signal, list_signals_after};
-use crate::tables::{signals, traffic};
+use crate::tables::{has_tables, signals, traffic};
 
 /// The restore holds the payloads in memory.
 const MAX_PAYLOAD_BYTES: usize = 64 << 20;
@@ -139,6 +139,9 @@ impl PrunedSignals {
                     query_archived_state(&database, &histories[0], lsn, |db| list_signals_after(db, last_keys))?;
                 signals.retain(|(key, _)| keys.contains(key));
                 let previous_lsns = query_archived_state(&database, &histories[1], lsn - 1, |db| {
+                    if !has_tables(db)? {
+                        return Ok(Vec::new());
+                    }
                     let find_lsn = |(key, _): &(i64, _)| signals::find_transaction_signal(db, *key, restored_lsn);
                     signals.iter().map(find_lsn).collect::<Result<Vec<_>>>()
                 })?;
