@@ -167,6 +167,7 @@ An entry's area follows from the words in its file name.
 - [The figures of release 0.5.0](figures-of-0.5.0.md)
 - [Fuzzing the decoders and the API](fuzzing.md)
 - [Other systems' bugs as tests](known-bugs-as-tests.md)
+- [The known bugs of 0.4.0, and their state in 0.5.0](known-bugs-of-0.4.0.md)
 - [The known faults of 0.1.0, and the test of each](known-faults-and-their-tests.md)
 - [A benchmark that resembles real ledgers](realistic-benchmark.md)
 - [Faults on separate machines](separate-machines.md)
@@ -230,6 +231,7 @@ An entry's area follows from the words in its file name.
 - [An attempt with long polls overran its timeout many times](bug-attempt-timeout-overruns.md)
 - [A cancellation never interrupted a loop of send steps](bug-cancellation-never-interrupts-send.md)
 - [The checks of closures pause correct workflows](bug-closure-checks-pause-correct-code.md)
+- [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [Two restores or recoveries of one shard at once can stop it (open)](bug-concurrent-restores-fence-each-other.md)
 - [One damaged session holds all workflows of its restored shard](bug-damaged-session-blocks-shard-release.md)
 - [Deleted rows stay in the journal's replies, and so in exports](bug-deleted-rows-stay-in-journal-replies.md)
@@ -240,13 +242,18 @@ An entry's area follows from the words in its file name.
 - [Due sessions filled the table of open sessions during a bucket outage](bug-due-sessions-filled-the-session-table.md)
 - [A restore to the backup's earliest time can be refused](bug-earliest-backup-time-is-refused.md)
 - [A store node with a full disk cannot delete a replica that has moved away](bug-full-disk-keeps-moved-replica.md)
+- [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A workflow pauses for a value that was meant to be `null`](bug-intended-null-pauses-workflow.md)
 - [The late copy of a call undid a later one](bug-late-copy-of-a-write.md)
 - [`PRAGMA foreign_keys = OFF` has no effect in two libSQL clients](bug-libsql-foreign-keys-pragma-does-not-last.md)
 - [`libsql` for Node reports every failed commit as `cannot rollback`](bug-libsql-node-hides-failed-commit.md)
 - [Under overload, `@libsql/client` reports `SERVER_ERROR` instead of `SQLITE_BUSY`](bug-libsql-overload-is-not-busy.md)
+- [A lone libSQL pragma fails beside a view of a dropped table](bug-libsql-pragma-probes-a-stale-view.md)
 - [A libSQL URL without its final slash reaches another session if the id ends with `/db`](bug-libsql-url-reaches-shorter-id.md)
 - [After a lost `ROLLBACK`, `libsql` for Node adds later writes to the abandoned transaction](bug-libsql-writes-join-abandoned-transaction.md)
+- [A lost image object stayed lost while its session was idle](bug-lost-image-is-not-replaced.md)
+- [A client's repeat of a lost start credits twice if a child sent the message](bug-lost-parent-repeats-message-of-child.md)
+- [One kill during a step pauses a workflow that an earlier kill made a suspect](bug-one-kill-pauses-workflow.md)
 - [A batch whose deferrals overlapped was never cancelled](bug-overlapping-deferrals-lose-cancellation.md)
 - [Dropping a parent table before its cascading child is refused](bug-parent-dropped-before-child-is-refused.md)
 - [A snapshot of a past state from an outage could end the serving process (now refused; open)](bug-past-state-of-a-backlog-exhausts-memory.md)
@@ -256,14 +263,21 @@ An entry's area follows from the words in its file name.
 - [A bug in a Python task was only logged](bug-python-bug-in-task-is-only-logged.md)
 - [Earlier references to Python's clock escape the guards (open)](bug-python-earlier-references-escape-guards.md)
 - [A Python workflow paused for a failure that it had discarded](bug-python-handled-failure-pauses.md)
+- [A session restore reverses two signals of different names](bug-redelivery-reorders-signal-names.md)
+- [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [A stream that ran on 0.2.0 can replay its items in another order](bug-released-stream-replays-in-another-order.md)
 - [An imported orphan hides a new one in a step that rebuilds and renames tables](bug-renaming-rebuild-hides-new-orphan.md)
+- [A session restore dropped the signals that transactions had sent to a later workflow](bug-restore-drops-signals-of-later-workflow.md)
 - [After a shard's restore, a message with another position and another target does not pause](bug-restored-sender-shifts-its-message.md)
 - [After a shard's restore, a transfer was credited twice](bug-restored-shard-repeats-changed-message.md)
+- [Crashing code is never paused if its slot returns before the next crash](bug-returning-slot-erases-suspicion.md)
 - [The round-trip check missed two changes, and refused outputs that lose nothing](bug-round-trip-check-misses-values.md)
 - [A Rust replay accepts a message in another order](bug-rust-message-hash-ignores-order.md)
+- [A second loss of a shard drops a planned message of a purged sender](bug-second-loss-drops-planned-message.md)
 - [Three threads passed one `select_for_update`](bug-select-for-update-held-no-lock.md)
 - [A workflow of 0.2.0 that uses a `Semaphore` pauses needlessly (open)](bug-semaphore-pauses-earlier-workflow.md)
+- [`skip-bucket-check` reported success for shards that still waited](bug-skipped-bucket-check-reports-success.md)
+- [With slow fsyncs, a group never elected a leader](bug-slow-fsync-prevents-election.md)
 - [A sleeping `sql_script` updated the wrong row after the upgrade](bug-stored-script-binds-other-values.md)
 - [A token gets a share for each of its sessions, and temporary disk space has no shares](bug-token-gets-a-share-for-each-session.md)
 - [Two empty disks wait for a voter that died long before](bug-two-empty-disks-wait-for-a-dead-voter.md)
@@ -342,6 +356,7 @@ An entry's area follows from the words in its file name.
 - [A session restore lost the signals of a workflow that had continued as new](bug-restore-loses-signals-silently.md)
 - [A restore mixed two histories after a forced recovery](bug-restore-mixes-histories.md)
 - [A restore reported success with an older state](bug-restore-of-an-older-state.md)
+- [The restore of a session with a schedule was refused after a gap of the backup](bug-restore-of-schedule-is-refused.md)
 - [An interrupted restore did not name the sessions that it left out](bug-restore-omission-unreported.md)
 - [An interrupted restore opened some shards, and then could not finish](bug-restore-opens-some-shards.md)
 - [A restore failed with the default file limit, and on a slow link](bug-restore-overloads-its-link.md)
@@ -540,7 +555,6 @@ An entry's area follows from the words in its file name.
 ### SQL and migrations
 
 - [A BEFORE trigger that changes its own row hides a new orphan](bug-before-trigger-hides-new-orphan.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
-- [A closure that ignores every SQL error never sees its interruption](bug-closure-ignores-interruption.md)
 - [In a bulk outage, a closure that skipped failed rows waited once per statement](bug-closure-waits-for-each-failed-fetch.md)
 - [A transaction's cold statement kept the ledger's write lock](bug-cold-statement-keeps-the-write-lock.md)
 - [A posting scanned the ledger beside a key with two collations](bug-collated-key-scans-each-posting.md) (see [foreign keys from the rows that changed](foreign-keys-from-changed-rows.md))
@@ -639,7 +653,6 @@ An entry's area follows from the words in its file name.
 - [A forged libSQL baton made a serving process allocate gigabytes](bug-libsql-baton-exhausted-memory.md)
 - [A lost reply reported a live session as deleted](bug-live-session-reported-deleted.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [The checks of losers broke correct programs](bug-loser-checks-break-correct-programs.md)
-- [A lost image object stayed lost while its session was idle](bug-lost-image-is-not-replaced.md)
 - [A ledger that served normally dropped out of the backup](bug-lost-index-omits-session.md)
 - [A probe for the leader that got no response was never repeated](bug-lost-probe-is-never-repeated.md)
 - [The error of a paused workflow named a step that a later build had fixed](bug-mismatch-error-is-stale.md)
@@ -670,8 +683,6 @@ An entry's area follows from the words in its file name.
 - [`select_for_update` outside `atomic` neither locked nor failed](bug-select-for-update-outside-block.md)
 - [The status of a shard lacked a documented field](bug-shard-status-lacks-enforced-budget.md)
 - [A small skew put a later step into a past state](bug-skew-includes-later-step.md)
-- [`skip-bucket-check` reported success for shards that still waited](bug-skipped-bucket-check-reports-success.md)
-- [With slow fsyncs, a group never elected a leader](bug-slow-fsync-prevents-election.md)
 - [A function that paused for over 750 ms, or a client's for over 40 ms, never committed on a busy row](bug-slow-function-starves.md)
 - [A slow step ran twice, and its failure became an unknown outcome](bug-slow-step-ran-twice.md)
 - [A stopped duplicate process made the next failure stop a shard](bug-stopped-duplicate-stops-shard.md)
@@ -759,7 +770,6 @@ An entry's area follows from the words in its file name.
 - [After an outage, a session stayed locked for as long again](bug-outage-doubles-upload-timeout.md)
 - [SIGTERM during a cold read logged a panic](bug-panic-at-exit-during-cold-read.md)
 - [Tails that snapshots pinned kept a shard full](bug-pinned-tails-keep-shard-full.md)
-- [A large step blocked its session for ten minutes while its upload was refused](bug-refused-upload-blocks-session.md)
 - [Two of three ready nodes elected no leader after a crash that followed a growth](bug-restart-forgets-a-promotion.md)
 - [Short tails of many small ledgers kept a shard full](bug-short-tails-keep-shard-full.md)
 - [A bucket latency of 1 s failed nearly every cold read](bug-slow-bucket-fails-cold-reads.md)
@@ -792,7 +802,6 @@ An entry's area follows from the words in its file name.
 - [One fast clock refused the retry of a workflow that had just failed](bug-fast-clock-refuses-retry.md)
 - [A fixed number of callers timed out in the throttle](bug-fixed-callers-time-out-in-the-throttle.md)
 - [A held stop signal let one more message go out](bug-held-stop-sends-one-more.md) (see [engine-owned branches](engine-owned-branches.md))
-- [Idle streams keep their buffers, outside every memory budget](bug-idle-streams-keep-their-buffers.md)
 - [A keyed start from before `set-version` runs again after a later delete](bug-keyed-start-before-set-version.md) (see [a rule for reused ids](reuse-of-deleted-ids.md))
 - [A listing that lagged refused the start of a serving process during an upgrade](bug-lagging-listing-refuses-start.md)
 - [A signal that was sent after its timeout was accepted](bug-late-signal-beats-timeout.md)
@@ -802,7 +811,6 @@ An entry's area follows from the words in its file name.
 - [A retried schedule pauses for harmless missed deadlines](bug-needless-deadline-pause.md) (see [retry as crash recovery](retry-as-crash-recovery.md))
 - [A new optional field paused every sleeping workflow](bug-new-field-pauses-workflows.md)
 - [A worker does not start on Node.js 24](bug-node-24-worker-does-not-start.md)
-- [One kill during a step paused a workflow that an earlier kill had made a suspect](bug-one-kill-pauses-workflow.md)
 - [A step that the code polled between its other steps never completed](bug-peeked-step-never-completes.md) (see [engine-owned branches](engine-owned-branches.md))
 - [Polling workflows of one session stopped all others](bug-polling-workflows-fill-the-worker.md)
 - [A power loss just after a start left a torn batch in the log](bug-power-loss-during-start.md)
@@ -811,8 +819,11 @@ An entry's area follows from the words in its file name.
 - [A wait beside the failure of `asyncio.gather` took a signal](bug-python-gather-loser-takes-signal.md)
 - [Python's messages and outputs changed values silently](bug-python-message-changes-value.md)
 - [A query returned a timer-woken ledger to the hot tier](bug-query-returns-timer-woken-ledger.md)
+- [After two losses, a redelivered signal was listed as `(other)`, and credited twice](bug-redelivered-signal-is-listed-as-other.md)
 - [After a session restore, a timeout beat a signal that had arrived in time](bug-redelivered-signal-loses-to-timeout.md)
+- [A refused restore named a signal as lost that `accept_unlisted` then delivered](bug-refusal-names-redelivered-signal.md)
 - [A delayed copy of a refused workflow request could still act](bug-refused-workflow-request-acts-later.md)
+- [The release of a restored shard dropped signals above the limit of 10,000](bug-release-drops-signals-above-limit.md)
 - [A long replay disconnected its worker](bug-replay-disconnects-worker.md)
 - [A large early result made every replay fail as overloaded](bug-replay-is-refused-its-own-memory.md)
 - [A signal that was sent again after a retry was acknowledged and dropped](bug-resent-signal-dropped.md) (see [signals for finished workflows](requests-for-finished-workflows.md))
