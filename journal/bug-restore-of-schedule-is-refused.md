@@ -11,3 +11,6 @@
 **Test.** `session_restore::gap_before_the_first_continue_as_new_of_a_schedule_does_not_refuse_the_restore`.
 
 **Cost.** One indexed lookup for each step that starts a workflow, unless it is a short run. It was not timed.
+
+**The simulator's checker** took the row `signalled:`, which a workflow's start now writes, for the receipt of a message that nobody had sent, and failed its backup seeds. It now skips those rows, as it does `outbox:`.
+The engine's own queries for receipts already exclude every origin with a colon.

@@ -136,7 +136,8 @@ async fn read_session(scenario: &Scenario, pages: &Pages, session: &SessionId) -
         return Ok(None);
     }
     let sql = "SELECT origin, last_sequence, (SELECT json_group_array(sequence) FROM _quirelog_workflow_outbox), \
-        (SELECT json_group_object(origin, sequence) FROM _quirelog_workflow_senders WHERE origin NOT GLOB 'outbox:*') \
+        (SELECT json_group_object(origin, sequence) FROM _quirelog_workflow_senders \
+            WHERE origin NOT GLOB 'outbox:*' AND origin NOT GLOB 'signalled:*') \
         FROM _quirelog_workflow_state";
     let row = database.query_row(sql, [], |row| <(String, i64, String, String)>::try_from(row)).optional()?;
     let Some((origin, last_sequence, outbox, senders)) = row else { bail!("the workflow tables have no state") };
